@@ -33,6 +33,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A lane for each test](decisions/a-lane-for-each-test.md)
 - [A leaving service is never killed](decisions/a-leaving-service-is-never-killed.md)
 - [A false death, and a lost core](decisions/a-lost-core.md)
+- [A manual for users, and a guide for contributors](decisions/a-manual-for-users.md)
 - [A miss on a full link](decisions/a-miss-on-a-full-link.md)
 - [A miss on one core](decisions/a-miss-on-one-core.md)
 - [A mount says no when it cannot tell](decisions/a-mount-says-no-when-it-cannot-tell.md)
@@ -197,15 +198,18 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Figures from a dozen commits](measurements/figures-from-a-dozen-commits.md)
 - [Figures of the second release](measurements/figures-of-the-second-release.md)
 - [24 racks on one machine: what grows faster than the job](measurements/fleet-on-one-machine.md)
+- [Half a terabyte on real machines](measurements/half-a-terabyte-on-real-machines.md)
 - [One rack on nine machines](measurements/one-rack-on-nine-machines.md)
 - [Following the page path's bottleneck](measurements/page-path-speed.md)
 - [On separate machines](measurements/separate-machines.md)
 - [Ten thousand programs in one rack](measurements/ten-thousand-programs.md)
 - [The cost of tracing](measurements/the-cost-of-tracing.md)
 - [The fault path, measured](measurements/the-fault-path-measured.md)
+- [The figures of 0.7.0](measurements/the-figures-of-0-7-0.md)
 - [The full host, halfway](measurements/the-full-host-halfway.md)
 - [The full host with fewer faults](measurements/the-full-host-with-fewer-faults.md)
 - [The pool halfway](measurements/the-pool-halfway.md)
+- [The pool with turns](measurements/the-pool-with-turns.md)
 - [The rack's share of a miss](measurements/the-racks-share-of-a-miss.md)
 - [The targets between hosts](measurements/the-targets-between-hosts.md)
 - [The time of one fault](measurements/the-time-of-one-fault.md)
@@ -220,20 +224,26 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 
 ## Checks
 
+- [A first use of the cut manual](checks/a-first-use-of-the-cut-manual.md)
+- [A JVM's warning is its own race](checks/a-jvms-warning-is-its-own-race.md)
 - [A newcomer's test](checks/a-newcomers-test.md)
 - [A review of the links' records](checks/a-review-of-the-links-records.md)
+- [A second reading of moves and of a cold start's opening](checks/a-second-reading-of-moves-and-the-opening.md)
+- [A second reading of the pool's last changes](checks/a-second-reading-of-the-pools-last-changes.md)
 - [A test looked before the pager had attached](checks/a-test-looked-before-the-pager-had-attached.md)
 - [A tester of drains, mapped databases and dead mounts](checks/a-tester-of-drains-and-mapped-databases.md)
 - [A tester of moves and of a task's own limits](checks/a-tester-of-moves-and-limits.md)
 - [A tester of narrow filters, turns and the queue](checks/a-tester-of-narrow-filters-turns-and-the-queue.md)
 - [A tester of the pool, refills and shared tables](checks/a-tester-of-the-pool.md)
 - [An outside check of copies, eras and handovers](checks/an-outside-check-of-copies-eras-and-handovers.md)
+- [An outside check of everything at once](checks/an-outside-check-of-everything-at-once.md)
 - [An outside check of packing, dozing and rebuilds](checks/an-outside-check-of-packing-dozing-and-rebuilds.md)
 - [An outside check of the gate, direct access and backups](checks/an-outside-check-of-the-gate-direct-access-and-backups.md)
 - [An audit on separate machines](checks/audit-of-hosts.md)
 - [An audit from outside](checks/audit.md)
 - [Checks that had been loosened](checks/checks-that-had-been-loosened.md)
 - [Full runs](checks/full-runs.md)
+- [The knock-outs of links and rebuilds](checks/knock-outs-of-links-and-rebuilds.md)
 - [Leads from a test of the core](checks/leads-audit.md)
 - [Leads about programs and the library](checks/leads-client.md)
 - [Leads on the latest fixes of `run`](checks/leads-eighth.md)
@@ -262,6 +272,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A review by reading](checks/review.md)
 - [Scripts that failed now and then](checks/scripts-that-failed-now-and-then.md)
 - [A second reading of changed tests](checks/second-reading-of-changed-tests.md)
+- [A second reading of the pool's and the moves' tests](checks/second-reading-of-the-pools-and-the-moves-tests.md)
 - [A second reading of the changes to fifth-1 and recover-1](checks/second-reading-of-the-storage-tests.md)
 - [A second reading of the tracer's tests](checks/second-reading-of-the-tracers-tests.md)
 - [A second review](checks/second-review.md)
@@ -276,6 +287,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The manual disagreed with itself](checks/the-manual-disagreed-with-itself.md)
 - [The record after the known bugs were fixed](checks/the-record-after-the-known-bugs-were-fixed.md)
 - [The record of requests after the last fixes](checks/the-record-after-the-last-fixes.md)
+- [The seven open losses](checks/the-seven-open-losses.md)
 
 ## Bugs: commands
 
@@ -363,6 +375,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Replicas that disagree on who is who (controller-7, operator-10)](bugs/controller/replicas-that-disagree.md)
 - [Revoked keys worked again (backup-8, control-4)](bugs/controller/revoked-keys-worked-again.md)
 - [Snapshots' orders outlived their commands (control-1, 6, 13)](bugs/controller/snapshot-orders-outlived-their-commands.md)
+- [Three faults of a cold start's opening](bugs/controller/three-faults-of-a-cold-starts-opening.md)
 - [Three finds of the outside check](bugs/controller/three-finds-of-the-outside-check.md)
 - [Two regressions of cold starts (twelfth-2, twelfth-3)](bugs/controller/two-regressions-of-cold-starts.md)
 - [Two wrong choices after a leap (ledger-5, ledger-4, recover-4, fifth-2)](bugs/controller/two-wrong-choices-after-a-leap.md)
@@ -486,6 +499,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 
 ## Bugs: mounts
 
+- [A clean `fsync` crossed the rack](bugs/mounts/a-clean-fsync-crossed-the-rack.md)
 - [A dead mount kept answering](bugs/mounts/a-dead-mount-kept-answering.md)
 - [A file system without a journal was mounted](bugs/mounts/a-file-system-without-a-journal-was-mounted.md)
 - [A flush skipped the room that a resize added](bugs/mounts/a-flush-skipped-added-room.md)
@@ -553,6 +567,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A failed discard kept remote pages (guest-5, eleventh-2, eleventh-3)](bugs/pager/a-failed-discard-kept-remote-pages.md)
 - [A limit on file size killed `run` (trace-13)](bugs/pager/a-file-size-limit-killed-run.md)
 - [A page that was filled beside a killed move was lost](bugs/pager/a-fill-beside-a-killed-move.md)
+- [A full link doubled private regions](bugs/pager/a-full-link-doubled-private-regions.md)
 - [A full queue of signals ended tasks](bugs/pager/a-full-queue-of-signals-ended-tasks.md)
 - [A full signal queue hung other tasks](bugs/pager/a-full-signal-queue-hung-other-tasks.md)
 - [A held pager prolonged a grace](bugs/pager/a-held-pager-prolonged-a-grace.md)
@@ -578,6 +593,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A local page that had vanished read as zeros](bugs/pager/a-vanished-page-read-as-zeros.md)
 - [A weak digest could skip a store](bugs/pager/a-weak-digest-could-skip-a-store.md)
 - [A woken `run` missed its job's stop](bugs/pager/a-woken-run-missed-its-jobs-stop.md)
+- [An automatic cap fell into a short host](bugs/pager/an-automatic-cap-fell-into-a-short-host.md)
 - [An automatic cap met the quota](bugs/pager/an-automatic-cap-met-the-quota.md)
 - [An ended child kept its files (tracer-13)](bugs/pager/an-ended-child-kept-its-files.md)
 - [An evictor took a write error](bugs/pager/an-evictor-took-a-write-error.md)
@@ -622,6 +638,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Signals that came twice, or never (tracer-7, tracer-17, tracer-18, record-2, record-4, connect-6, record-6)](bugs/pager/signals-that-came-twice-or-never.md)
 - [Stale table entries, and stale orders, reverted file mappings](bugs/pager/stale-entries-reverted-file-mappings.md)
 - [Syscall user dispatch killed its program](bugs/pager/syscall-user-dispatch-killed-its-program.md)
+- [Tasks passed their pool's total](bugs/pager/tasks-passed-their-pools-total.md)
 - [The evictor mapped over a program's memory (tenant-8)](bugs/pager/the-evictor-mapped-over-a-programs-memory.md)
 - [The guest failed twice](bugs/pager/the-guest-failed-twice.md)
 - [The kernel wrote to evicted pages](bugs/pager/the-kernel-wrote-to-evicted-pages.md)
@@ -655,6 +672,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A finished service ran again beside its port's namesake (a regression from the fix of library-1)](bugs/services/a-finished-service-ran-again-beside-its-ports-namesake.md)
 - [A finished service ran again (access-3)](bugs/services/a-finished-service-ran-again.md)
 - [A long variable still restarted an unchanged service (left by the fix of upgrade-1)](bugs/services/a-long-variable-restarted-a-service.md)
+- [A lost majority cost a move its memory](bugs/services/a-lost-majority-cost-a-move-its-memory.md)
 - [A mount moved to a host where its path was taken (library-14)](bugs/services/a-mount-moved-to-a-taken-path.md)
 - [A moved service met a taken port, and was forgotten (library-1)](bugs/services/a-moved-service-met-a-taken-port.md)
 - [A namesake ended a waiting service (access-18)](bugs/services/a-namesake-ended-a-waiting-service.md)
@@ -675,6 +693,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [`/dev/stderr` erased a service's log](bugs/services/dev-stderr-erased-the-log.md)
 - [`down` stranded the tasks of a host with another release (upgrade-10)](bugs/services/down-stranded-another-releases-tasks.md)
 - [Ended jobs bar a handover (upgrade-7)](bugs/services/ended-jobs-bar-a-handover.md)
+- [Files that changed in a move's pause](bugs/services/files-that-changed-in-a-moves-pause.md)
 - [`logs --follow` went silent after `apply` (upgrade-9)](bugs/services/follow-went-silent-after-apply.md)
 - [`logs` showed a forgotten service (control-11)](bugs/services/logs-showed-a-forgotten-service.md)
 - [Many jobs erased a running service's log and lock](bugs/services/many-jobs-erased-a-running-service.md)

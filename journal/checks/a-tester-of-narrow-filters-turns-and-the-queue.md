@@ -13,7 +13,7 @@ The first five came from reading, and were mended before I could run anything. S
 | A small process that SIGSTOP had stopped was never paged by force, and could now keep three eighths of a cap or a pool. | A cap passed, and a floor kept waiting | Fixed |
 | When floors filled the pool, all queued jobs started at once. | Wrong order | Fixed |
 | `stop`, or a signal that the job ignored, could let a queued command run. | Wrong order | Fixed |
-| A queued job that was resized to a fixed cap ran, and stayed in the queue too. | Needless wait | It leaves the queue. It still counts for its queued size, and so can keep others waiting. |
+| A queued job that was resized to a fixed cap ran, and stayed in the queue too. | Needless wait | Fixed: it leaves the queue, and counts for no more than its new maximum. |
 | A small process that was paged for a younger thrasher counted as the youngest, and was held for 20 s. The script took 20.8 s, against 2.8 before. | Regression | Fixed: processes line up by their start. `tracer/a-process-that-is-paged-late-keeps-its-place.py` |
 
 ## What held
@@ -24,7 +24,7 @@ The first five came from reading, and were mended before I could run anything. S
 | Unchecked signals | 650 rounds of ignoring, sending and restoring beside ten threads, some across freezes | Traced |
 | The lookout's notes | Nine kinds of timeout under ignored signals and forced paging, at most 50 ms late; a `dup2` over a blocked read | Traced |
 | A fixed cap of 128 MiB | Idle, stopped and vforking small processes beside a thrasher, bursts, refunds, sparse first touches and 600 stacks. From its cgroup, with page tables, the peak was 1.017 times the cap. | Traced |
-| Four jobs of 100 MiB that take turns in a pool of 200 | `stop`, signals to `run` and to the program, Ctrl-Z, a fixed cap and a new floor. The peak was 202 MiB, and the longest wait 14 s. In one 30 s, the slowest job did a 36th of the fastest one's work. | Both |
+| Four jobs of 100 MiB that take turns in a pool of 200 | `stop`, signals to `run` and to the program, Ctrl-Z, a fixed cap and a new floor. The peak was [202 MiB](../bugs/pager/tasks-passed-their-pools-total.md), and the longest wait 14 s. In one 30 s, the slowest job did a 36th of the fastest one's work. | Both |
 | The same | A restarted processor blade, a dead memory blade, a takeover, a lost majority and a smaller pool | Traced |
 | The queue | Cancelling in five ways, `nohup`, a dead blade, and ten jobs on two blades across a restart and a takeover. Neighbours on different blades can swap places. | Both |
 

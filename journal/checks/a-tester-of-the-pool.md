@@ -13,8 +13,8 @@ I am a model, and wrote none of this code. I read it, and ran each scene once on
 | A task that waited for its floor kept all free memory as a part of it. A borrower whose quota the cut had filled then grew, and was ended beside 115 MiB that nobody used. | Needless death | Fixed. `memory/a-waiting-floor-ends-a-borrower.py` showed it in four of seven runs before. |
 | A borrower's locked pages keep an admitted floor waiting for as long as it has them. | Limit | In the manual |
 | A task that waited for its floor did not end at Ctrl-C or SIGTERM. | Hang | Fixed: `memory/a-task-that-waits-for-its-floor-ignores-ctrl-c.py` |
-| An idle borrower keeps its loan in a cgroup that it shares with other tasks but not with its blade, and the kernel kills one of them. Borrowers that grew at once there were killed in one of four scenes. | Needless death | Open: `memory/an-idle-borrower-fills-a-shared-cgroup.py` |
-| An automatic cap falls until blades on another, short host refuse its writes, which ends a sleeping program. 5d746d2a does the same. | Needless death | Open, though rarer: `memory/an-automatic-cap-falls-into-a-short-host.py` |
+| An idle borrower keeps its loan in a cgroup that it shares with other tasks but not with its blade, and the kernel kills one of them. Borrowers that grew at once there were killed in one of four scenes. | Needless death | Fixed later: `memory/an-idle-borrower-fills-a-shared-cgroup.py` |
+| An automatic cap falls until blades on another, short host refuse its writes, which ends a sleeping program. 5d746d2a does the same. | Needless death | Fixed later: `memory/an-automatic-cap-falls-into-a-short-host.py` |
 
 Reading the code led to all of them. I found no wrong page.
 

@@ -71,13 +71,23 @@ The lint refused two casts, which are gone. 2,948 passed, 3 failed and 57 were s
 | --- | --- | --- |
 | `an-automatic-cap-falls-into-a-short-host` | Its mark had been removed after five clean runs, but the bug is only rarer. | The mark is back, with the same limits and workload. |
 | `a-move-releases-no-semaphore`, which is new | Its holder used a semaphore after the bystander had started, and any such use refuses a move. | The holder starts after the bystander's move. It then passed 12 times. |
-| `database-survives-its-host` | It lost nothing, but answered after 7.7 s of its 5. Though it ran alone, all its threads waited 5.1 s for the disk, and PostgreSQL took 3.7 s to sync its files. Why the disk was slow is **unproven**. | None. Four more runs passed, which shows only that it is rare. |
+| `database-survives-its-host` | It lost nothing, but answered after 7.7 s of its 5. Though it ran alone, all its threads waited 5.1 s for the disk, and PostgreSQL took 3.7 s to sync its files. That disk was the loop device. | [A clean `fsync` no longer crosses the rack](../bugs/mounts/a-clean-fsync-crossed-the-rack.md). |
 
 The 47 new or unmarked tests and variants then ran five times each beside one another, in place of their 30. One run failed:
 
 | Failed | Cause | Change |
 | --- | --- | --- |
 | `a-service-moves-between-hosts`, with a JVM | The JVM had its cgroup's limit open as the pause began, so the move was refused, and it ran on. | The bug is open. That variant has a script of its own, which excuses only this refusal, and lacks the step with a taken port. |
+
+## d180b132 with the release's number, dense, 30 minutes
+
+The lint passed. 2,987 passed, 3 failed and 58 were skipped or failed as expected. By mistake, a benchmark ran beside it for two minutes.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `only_the_task_that_keeps_growing_is_refused_…` | It took a refused write of 256 pages to be refused whole. But each page is judged by itself, and a task's share rises a little when the blade frees a buffer. Page by page, 22 of 214 loaded runs had 1 to 77 accepted. | It writes the same MiB page by page. Some must be refused, each of those must be absent, and each other one present. A second model found it sound, and weaker only in that one refused page now suffices. |
+| `a-threaded-process-pages-the-tables-that-it-loads`, traced | 0.6.0 has it too. After a fork, the evictor could not move a page out of a large folio, and waited until its task was ended. | [The evictor splits the folio](a-second-reading-of-the-pools-last-changes.md). It then passed 30 times in each way. |
+| `a-service-moves-between-hosts`, with a JVM | The move was refused, since a process "cannot be paged". **By reading only**, that was a thread which was just starting. | The move waits such a thread out. 56 runs passed, but 30 had passed before too. |
 
 ## Tests that joined without their repeats
 

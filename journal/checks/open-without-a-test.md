@@ -37,8 +37,6 @@ Each fix's own entry has the smaller gaps that it leaves, and the files named `l
 - At a load average over 200, `blocking_calls_do_not_show_a_failover`, its twin for a paused processor and `signal-arrives-twice-among-busy-workers` each failed once, apparently after stalls of 30 to 50 s.
 - At a load average of 150 on 32 cores, five cluster tests that page heavily have passed their 120 s. Those that were examined do bounded work, and take 2 to 39 s under less load.
 - `the_example_of_three_services_loses_exactly_its_domains` passed its 120 s once, in a debug build beside other builds and tests. Its last digest takes 11 s in release builds.
-- **A taint by doubt has no hold.** At 56d7397f, `fatewire-sim --copies --seed 4574` has a write to a region's sound extent acknowledged 0.3 ms after the commit that taints it for another extent. One seed in 12,000 showed it, and later commits draw differently.
-  The fix is to hold the region from the proposal until the loader has its new row. The hold bits belong to the declaration, which replaces them, so that needs bits of its own.
 
 ## Checks that are weaker than they might be
 

@@ -27,7 +27,7 @@ and pauses of 2 s, which were all deaths.
 
 | Test | Verdict |
 | --- | --- |
-| The simulated operator resets a lost region that comes back tainted | The test was wrong, since `untaint` accepts whatever copy is left. But it now resets every such region, so no checker reads one whose copy was the latest. |
+| The simulated operator resets a lost region that comes back tainted | The test was wrong, since `untaint` accepts whatever copy is left. But it then reset every such region, so no checker read one whose copy was the latest. [That is mended](knock-outs-of-links-and-rebuilds.md#the-simulated-operator). |
 | The links' packing | As strict, with its checks moved to `wire/src/packing.rs`. Spoilt bodies are now 6,760 changes of one page, where they were 5,000 random pages. |
 | `quiet-tasks-share-their-hosts-links` | As strict. Its pages now compress. |
 | Page links that stall under both switches | Stricter: it allowed one takeover, and now none. No other scenario of the detector changed. The knock-out `a-harmless-stall-causes-no-takeover` went with its code, and its scenario remains. |

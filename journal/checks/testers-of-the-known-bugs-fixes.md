@@ -39,7 +39,7 @@ A tester who had not written them read these. The rest are as strict as before, 
 | `late-leap-five-replicas` | Once, at a load of 120, it said that five racks did not serve 20 s later, though at most 16 s had passed. So its wait had seen all eight serve, and it then judged a second status. It now judges the one on which the wait ended. With 24 at once, at loads of 400 to 800, that happened twice more, and each time the next status called every rack healthy. The likely cause is that a switch which does not answer within 700 ms counts as not serving. |
 | `starved-storage-blade-is-replaced-late` | It failed once, with an `EIO` after 31 s, in a full run that was abandoned while those 24 overloaded the machine. It was not looked into. |
 | `a_program_that_is_slow_to_save_…` | It once found a sleeping process under its ended program's id, 17 s after the start. The suite uses 1,000 to 1,800 of the 32,768 ids a second, so that was probably another test's. The harness now ignores a process in another test's cgroup. |
-| `only_the_task_that_keeps_growing_is_refused_…` | **Unknown.** It failed 1 of 102 runs under heavy load, and none of 300 later. The allowance may have risen during the refused write. |
+| `only_the_task_that_keeps_growing_is_refused_…` | **Unknown.** It failed 1 of 102 runs under heavy load, and none of 300 later. The allowance may have risen during the refused write, as [was later shown](full-runs.md). |
 | `supervisors_and_confined_programs_…` | **Unknown.** It hung once, before the pager's fixes were merged. |
 
 The suite alone drove the load to 150, so each test now reserves twice its cores and at least one, where it had 1.5 times and half of one. That costs about three minutes.

@@ -67,7 +67,7 @@ Random faults found nothing. Each of these came from asking what a new mechanism
 | --- | --- | --- | --- |
 | Beside a busy process that outgrows the cap, every brief helper waited 20 s for a turn. | It took 0.05 s. | `a-brief-helper-waits-for-a-process-that-never-ends` | Fixed in dea622ca |
 | A resting program was ended if it woke while its cgroup had no process id left. | It went on. | `a-program-that-wakes-without-process-ids-is-ended` | Fixed in fa0c0c76, with a wait of up to 30 s |
-| That wait prints no reason and forwards no signal. Holds and leases do stop the program during it. | No such wait | `a-wait-for-a-thread-is-silent` | Open |
+| That wait prints no reason and forwards no signal. Holds and leases do stop the program during it. | No such wait | `a-wait-for-a-thread-is-silent` | Open. The thread that waits is the tracer, which may handle nothing until a server runs, since it could touch a remote page. |
 | `--local auto` lowered a sleeping program's cap until the quota of remote memory ended it. | It was ended too. | `an-automatic-cap-falls-into-the-quota` | Fixed in 7d2e689b |
 | If that program then grows fast, it is still ended in 4 of 20 runs. | | `a-growing-program-under-an-automatic-cap-meets-the-quota` | Open |
 | After a revocation, `events --follow` waited for ever in silence, and `logs --follow` never exited. | No revocations | `a-revoked-follower-waits-in-silence` | Fixed in 8ddef2b1 |

@@ -51,4 +51,7 @@ Not built: volumes for a service that an ordinary user detaches. Root would then
 ## A borrower in a shared cgroup
 
 An idle borrower keeps its loan in a limited cgroup that it shares with another `run`, and the kernel kills one of them. A cgroup for each task cannot end that, since the limit that is reached is their parent's.
-The commit "Share a limited cgroup's room among the tasks in it" has the arbiter share that room as it does a quota. It passed in the arbiter's simulation, but the script still saw a kill in its one run, on a busy machine. So it was removed, undiagnosed.
+So the arbiter shares that room as it does a quota. A first version passed in the simulation, and the script still saw a kill. It had two faults:
+
+- A new floor was granted at once, as it is where a host's slack covers it. A small cgroup has no slack, so the newcomer raced the borrower's evictions. The simulation had only looked at the end. Such a floor now waits, as in a pool of a set size.
+- It took a fixed cap's use to be the whole cap, which overstated the room by all that the task had yet to fill.

@@ -54,7 +54,7 @@ A rebuild has only as many sources as its blade has partners. With 16 blades, th
 Two of those survived the first scenarios, because the default `rebuild_rate` kept only one chunk in flight on the simulator's quick links. Slow receipts open the window.
 
 Seed 215 of `--copies` failed, and not through a push. A drain had just ended when one host took both members, the switch and two controller replicas with it. After the cold start, the drained blade's old copy brought the lost region back as tainted,
-as the manual says. The simulated operator untainted it, and the checker, which cannot judge contents that have gone back, reported lost writes. That operator now resets such a region.
+as the manual says. The simulated operator untainted it, and the checker, which cannot judge contents that have gone back, reported lost writes. That operator now resets such a region, if the copy lacks a write.
 
 Two more of 12,000 seeds failed at "Rebuild memory from blade to blade between hosts", both after a cold start, and neither in a copy. Seed 4574 is the known write to a region whose other extent is in doubt.
-In seed 9740 the switch and a controller replica lost power while a drained group's members were being stamped with the term that names the target. The next switch found both members whole, and still tainted the region. That is open.
+In seed 9740 the switch and a controller replica lost power while a drained group's members were being stamped with the term that names the target. The next switch found both members whole, and still tainted the region. [Both are fixed](../bugs/controller/three-faults-of-a-cold-starts-opening.md).

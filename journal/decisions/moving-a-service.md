@@ -69,6 +69,17 @@ A model tester then read the code, and found six more. Real racks then gave four
 | The heir's pager could take the id of an unreaped child. | Those ids count as used. |
 | Restores that fail, or lose something: inotify, a taken abstract name, a port that closed connections hold, the task's cgroup, and the program's own mounts and namespaces. | Each is refused. |
 
+Later trials found six more. Each but the second has a test that failed before its fix.
+
+| Found | Now |
+| --- | --- |
+| A JVM's move was refused in one run of five, since it had a file of its cgroup open for that moment. | A survey of a running program is repeated for half a second. If the one in the pause fails, the program runs on and the move begins again, up to eight times. |
+| After 30 clean repeats, a JVM was refused since a process "cannot be paged". By reading, a new thread has no space until its parent has been heard, and the first check ran once, on a running program. A program that keeps starting threads did not show it in 49 moves. | That check is repeated for half a second too. The one in the pause meets no such thread. |
+| `volume delete` succeeded between the two attempts, when no task mapped the volume. | A volume that is kept for an heir counts as mapped, also for a snapshot or a restore that would replace it. |
+| With every processor blade dead, `move` waited for a minute. | It ends at once, and says so. |
+| A write that stalled for 0.3 s ended the emptying as a stalemate. The pager then held all local memory twice more: 463 MiB under a cap of 200. | For 30 s, time with late writes does not count. The same move took 159 MiB, and paused for 0.15 s and not 2.1. On overloaded cores one run of 30 still took 306, so eviction had stood still with no late write. We did not find where. A stalemate must now last as long as the copying would, at 20 ms for each MiB that is left. |
+| [A file that changed in the pause](../bugs/services/files-that-changed-in-a-moves-pause.md) cost the memory, or was taken for the old one. | The survey alone decides, before and after the restore. |
+
 ## The pause
 
 **The table.** It took 24 bytes a page, all in the pause. A *draft* now shares the table's chunks as a fork does, which also pins their slots, and is stored at 16 bytes a page while the program serves.
@@ -97,11 +108,15 @@ With 512 MiB, and before the changes in the table, the client waited 455 to 498 
 | --- | --- |
 | The simulator, with a fault in each of 2,100 moves | No program ran twice, went back, or saw a late write of its source |
 | `testing/audit/check-moves.py`, before the tester's six were mended: 113 moves of Redis, 101 of memcached, 40 of nginx and 33 of a JVM | No wrong answer and no hang. 49 started afresh, each after harm to a party to the move. |
+| The same script, once files, momentary refusals and late writes had been mended: 110 moves each of Redis and memcached, which is every one of its 101 faults, 82 of nginx and 81 of a JVM | No wrong answer in 203,000, and no hang. 308 kept their memory, 10 ran on where they were, and 65 started afresh, each after harm to a party. With the 725 before, that makes 1,108. |
+| The three knock-outs: a bequest for more than one heir, no calling off at a cold start, and a handover that does not wait | The scenario `moves` fails for each. None of 200 storms does. |
+
+The suite's own script has six faults. An earlier one killed or paused eleven victims at a random moment. Those are the audit's ten, with CRIU both in the dump and in the restore, and it harms each at every step.
 
 ## What remains
 
 - No move has crossed a real network, and the hosts of these trials shared their files.
 - Only root's services move, and they are traced. Maps, groups and the host's mounts are refused.
 - A restore that fails costs the memory, since the source is gone by then. The survey refuses what is known to fail, and CRIU may have more such cases.
-- A file that another process makes longer during the move can fail the restore.
+- A file that another process renames, replaces or deletes after the last survey fails the restore.
 - An heir starts with nearly nothing local, and fetches its working set a fault at a time.

@@ -43,6 +43,8 @@ first, since taking memory back must never end a task, and that lets such a task
 A price for each automatic task, below which it sells, was considered. It would need the same feedback on measured stalls, with the same debt and the same lead
 for growth. So that feedback stays, and only sets the task's maximum. Reservations and their command are gone.
 
+The pager's `budget.rs` is that feedback, and shares nothing out. Its `restraint.rs` stays too, since it does what a pool cannot: on a short host it holds back fixed caps and floors, and ends a task whose unpaged memory grows.
+
 ## The law's terms
 
 Eight tenants on eight cores of a quiet machine, with tracing. Cells are each run's mean slowdown. The *rush* is Redis, memcached, clang and Polars, which all peak in the first seconds.

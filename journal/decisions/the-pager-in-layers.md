@@ -45,6 +45,8 @@ The moves were made by script, and checked by the compiler and by the pager's te
 - The steps that end a stop are still methods of `Tracer`, so they can reach any part of it. Folders still depend on each other, since a `Thread` holds each handler's record.
 - The thread-local in `host/sys/src/ptrace/stand_in.rs` still decides whether a request goes to ptrace or to the gate. Deleting it means a handle from `Control` at every such request.
   The methods must leave `Tid` in the same change, or a missed call would compile, and fail only for an untraced thread.
+  It was looked at again for the last release, and stays. Ten operations consult it, at about 220 places, and 81 files import their trait. Some are free functions and closures that have only a `Tid`, or that run
+  while `Tracer` is borrowed, so the change is not mechanical. It would gain no behaviour, and only the whole suite, in both ways, could check it. Like ptrace's own state, the value belongs to the tracer's thread, and is set once.
 - `Processor` has `Holds`, `Proposals` and `Clients`, but 16 of its files still form a cycle, and the check does not cover it. Moving its struct out of `machine.rs`, and the state of
   `services`, `shutdown`, `resize`, `pending` and `wakers` out of their handlers' files, is the same cure.
 

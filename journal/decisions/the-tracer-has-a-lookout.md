@@ -49,7 +49,11 @@ The five scripts hold on 7.3. Linux 6.8 is untested. These are single runs in th
 
 Ptrace offers no way to keep an ignored signal from waking a thread. Blocking those signals would show in the thread's mask, and a freeze must wake it anyway. So a terminal's write can be split, a zero-copy send
 shortened and a brief zero of a semaphore missed, as by a handled signal (an-ignored-signal-tears-a-write-to-a-terminal). An interrupted call drops its file, so one whose descriptor was closed unseen can only fail.
-A close that the tracer cannot see can still fall in the microseconds between its check and the restart.
+A close that the tracer cannot see can still fall in the microseconds between its check and the restart (a-resumed-call-races-with-a-rings-close). By reading, a freeze between the two widens that.
+
+The kernel looks the number up after every hook has run, so no later check is exact. Resuming every call on a second descriptor, and checking that one, would be exact for pipes and sockets. It was not built.
+Each interruption in a process with a ring, which is every Node process, would take four more stops and a descriptor that the program can see. It also fails at the limit on open files, under a filter that forbids `fcntl`,
+and for a regular file whose locks the second descriptor would release or keep.
 
 ## Cost
 

@@ -50,6 +50,15 @@ Two things are not measurements. A successor remembers for 10 s that its predece
 
 Dropped dials and a small MTU at the active switch now cause the takeover within 0.5 s in the simulator, where they took about 5 s. One scenario demanded a takeover before blades that stall under both switches are declared dead. It now demands none.
 
+## A dead blade's return
+
+A standby let a dead blade restart once it *heard* every part that the active switch hears. With a small MTU between each switch and a different host, it heard them all, and no takeover followed.
+The blades then died every 5 to 40 s, in the simulator eight times each in three minutes, and each death stalled writes for 5 s. Now the blade's question also starts the standby's trials of the live blades, which must pass.
+Those trials are kept apart from the ones for an opinion, where a pass that is a second old would mislead the judge.
+
+We meant to delete the five seconds that a blade waits if no active switch reached its last incarnation. The table does not do that work, since it has no row for a dead blade, and the blade's question
+travels on a connection that it dials itself. The hold for flapping hosts begins only at the third death, and never applies on the switch's own host. So the wait stays.
+
 ## Overload
 
 - A processor counted as cut off when its leases were 0.2 s behind. In a queue they keep arriving, and in a one-way cut they stop. So under load the lag of the last two that arrived is now taken off, and is a sign of congestion.
@@ -60,7 +69,14 @@ The rival transport is in [pages stay on TCP](pages-stay-on-tcp.md), and the ret
 
 ## Checks
 
-`--bad-links` passed seeds 0 to 23,999, on three builds of this design. That is short of the 100,000 that we wanted. **Seed 25159 fails.** The standby's host had a small MTU, 24 ms without a fault, and then dropped its own dials.
-The standby's trials passed in that gap, so it took over. It then took its stall for its predecessor's, did not hand back, and had a sound blade declared dead. No data was lost. That memory should not apply while the switch's own trials fail too.
+`--bad-links` passed seeds 0 to 23,999, on three builds of this design. **Seed 25159 failed.** The standby's host had a small MTU, 24 ms without a fault, and then dropped its own dials.
+The standby's trials passed in that gap, so it took over. It then took its stall for its predecessor's, did not hand back, and had a sound blade declared dead. No data was lost. That memory now applies only while the switch's own trials pass: a fault that fails them would fail the standby's too, if they shared it.
+
+With that fix, 99,996 of seeds 0 to 99,999 pass. The other four fail without it too, and lose no region. They are open:
+
+| Seeds | What happens | A fix to try |
+| --- | --- | --- |
+| 87800, 93994, 97177 | The active switch's host loses 27 to 28% of its packets. A blade is silent for a second, and the standby's opinion has been missing for 0.2 s, so the standby seems to count as absent. The takeover follows 0.1 to 1.4 s after the declaration. | Await the standby for longer while the switch's own grants are late. That lengthens some stalls after a real death. |
+| 84826 | The standby takes over as its host begins to drop its own dials. Its trials then fail at the dial, which does not count as *isolated*, and the other switch cannot be dialled by that host's processor. Tasks then decide, and two blades die. | Count `Lack::Link` too in `Misses::complete`. That passed this seed, its scenario, the 69 others of takeovers and 1,500 seeds. It is left out because it has not run on real processes, where a crashed processor's refusal fails a trial in the same way. |
 
 `check-bad-links.py --soak` ran three rounds of 50 s at about 37,000 requests a second, and not the hour that we wanted. No blade died, no promise was broken, and the longest stall was 1.5 s. There were two takeovers from a silent switch.

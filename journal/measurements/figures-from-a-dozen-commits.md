@@ -67,7 +67,7 @@ network namespaces, as it would between hosts.
 
 ### Builds
 
-A build's compilers [take turns](../../docs/local-memory.md#processes-that-take-turns) under a small cap. These are single runs of commit 64f5052 on eight cores, with 25% local.
+A build's compilers [take turns](../../docs/pool.md#processes-of-one-task) under a small cap. These are single runs of commit 64f5052 on eight cores, with 25% local.
 
 ```sh
 sudo testing/bench/bench-tenants.py slowdown --jobs clang rustc --percents 25 --scale 0.25
@@ -148,7 +148,7 @@ fatewire bench pages --size 2GiB --seconds 2                                   #
 | | Scattered, at 55e8a7b | 2.5 (2.4–2.7) | 16 (15–16) |
 | Sockets | Placed | 4.7 in each run | 1.6 in each run |
 
-Those figures are without [direct access](../../docs/ports.md#direct-access). With it, 8 clients on 8 cores and 1 GiB reach 3.6 M (3.6–3.8) placed, and 2.1 M (1.8–2.2) scattered at a p99 of 1.7 ms (1.3–1.9).
+Those figures are without [direct access](../../docs/contributing/ports.md#direct-access). With it, 8 clients on 8 cores and 1 GiB reach 3.6 M (3.6–3.8) placed, and 2.1 M (1.8–2.2) scattered at a p99 of 1.7 ms (1.3–1.9).
 At 2869a38c, 16 scattered clients on 16 cores reach 3.4 M (3.3–3.8) at 2.2 ms (2.1–3.4), where 1f194d9 has 2.6 M (2.5–2.7) at 5.8 ms (5.3–7.7).
 
 ## Between hosts
@@ -239,7 +239,7 @@ These are single runs. The first four are on 8 cores of a busy machine.
 
 | What | Command | Result |
 | --- | --- | --- |
-| 1,800 [idle programs](../../docs/idle.md), untraced | `testing/audit/check-crowd.py idle --programs 1800 --size 4` | 5 threads each, and 0.06 cores in all, beside the rack's own 0.34 |
+| 1,800 [idle programs](../../docs/run.md#idle-programs), untraced | `testing/audit/check-crowd.py idle --programs 1800 --size 4` | 5 threads each, and 0.06 cores in all, beside the rack's own 0.34 |
 | 1,000 dozing programs read 4 MiB each: in turns · together | `testing/audit/check-crowd.py wake --programs 1000 --size 4` | 2.7 · 3.3 s |
 | The first and the 10,000th region | `fatewire region create` | 9.0 and 8.5 ms |
 | Kill to last notice, 750 programs | `fatewire bench fate --programs --tasks 750` | 82 ms |

@@ -3,7 +3,7 @@
 **The pool takes a third off the untuned crowd that runs once, and a fifth off the looping one. It misses the target of 2.0, and in the loop it doubles the worst tenant's time.**
 
 This was the one halfway timing of `fresh`, which was not profiled, and whose programs were not looked at one by one. 2e59122c with the pool took turns with 5d746d2a under fixed caps, on a quiet 32-core machine where programs were traced.
-No answer was wrong, and no sample of local memory passed the pool's size. [The manual](../../docs/performance.md#with-a-pool) has the method and every paired run.
+No answer was wrong, and no sample of local memory passed the pool's size. [The manual](../../docs/performance.md#a-full-host) has the method.
 
 ```sh
 testing/bench/bench-tenants.py crowd --jobs fresh --scale 0.1 --limit 60 --cores 16 --pool --other OLD --repeats 3 [--loop]

@@ -116,6 +116,6 @@ The times of the checker's files show that it started promptly, and that it had 
 At least one run had a needless takeover. Sixty seconds of `hosts-chaos.py`, seed 15, kept the eight promises that it tested, over 1,144,478 operations and 39 declarations.
 
 Twelve more runs of the last row, at 02b0d0d6 and six at once, did not stall. **In one, a healthy processor blade was declared silent** 1.01 s after the takeover, and its eleven tasks failed. No answer was wrong.
-Its first packet to the new switch was probably lost, since TCP repeats that only after a second. We did not confirm that. A second dial well within `silence` is the thing to try.
+Its first packet to the new switch was probably lost, since TCP repeats that only after a second. [That was confirmed and fixed](../bugs/links/one-lost-packet-killed-a-processor.md).
 
 None of this was at 2 M operations a second. [The run on nine machines](one-rack-on-nine-machines.md) was not repeated.

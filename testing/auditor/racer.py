@@ -7,7 +7,7 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from .history import GARBAGE, Op, stamp
 from .nbd import PAGE, Disk, Refused
@@ -42,7 +42,13 @@ def look(task: str, region: str, disk: Disk, page: int, clock: Callable[[], int]
 
 
 def race(
-    task: str, region: str, uri: str, number: int, going: Callable[[], bool], clock: Callable[[], int] = time.time_ns
+    task: str,
+    region: str,
+    uri: str,
+    number: int,
+    going: Callable[[], bool],
+    clock: Callable[[], int] = time.time_ns,
+    pages: Sequence[int] = HOT,
 ) -> tuple[list[Op], list[str]]:
     """Races until `going` returns false or the connection ends, and returns the operations and the errors.
 
@@ -54,7 +60,7 @@ def race(
     try:
         disk = Disk(uri)
         while going():
-            page, choice = random.choice(HOT), random.random()
+            page, choice = random.choice(pages), random.random()
             try:
                 if choice < 0.5:
                     ops += look(task, region, disk, page, clock)

@@ -18,6 +18,14 @@ TOPICS = {
     "tenants": "isolation and quotas",
     "interface": "JSON fields and exit statuses",
 }
+# What the pages on the pool, on moves and on failures add. Only `audit-together.py` checks these.
+FURTHER_TOPICS = {
+    "pool": "a pool's size is never passed",
+    "floors": "a floor is kept",
+    "once": "a service never runs twice",
+    "forward": "a moved program never goes back",
+    "spared": "short cuts and loss kill nothing",
+}
 SHOWN = 6
 
 
@@ -46,8 +54,8 @@ class Scorecard:
 
     def report(self, only_tested: bool = False) -> str:
         lines = []
-        for topic, text in TOPICS.items():
-            if only_tested and not self.checks[topic]:
+        for topic, text in (TOPICS | FURTHER_TOPICS).items():
+            if (only_tested or topic in FURTHER_TOPICS) and not self.checks[topic]:
                 continue
             failed = self.failures.get(topic, [])
             verdict = f"BROKEN {len(failed)}" if failed else "kept" if self.checks[topic] else "untested"

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness.driver import Json, wait_for
 
-from . import canaries, gaps, minorities
+from . import canaries, gaps, harms, minorities, pools, tickers
 from .dependencies import Copies, Dependencies, Task
 from .floods import differences
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
@@ -86,6 +86,27 @@ def gap(ops: list[Op], final: int, flushed: float = 0, unheard: str = "", **decl
     return set(score.failures)
 
 
+def ticks(*rounds: tuple[int, int, int], died: int = 0) -> set[str]:
+    """Returns the promises broken by a service's rounds, each of which is a time, a life and a count."""
+    record = [tickers.Tick(at, "a", life, number, "") for at, life, number in rounds]
+    tickers.judge(record, [{"unix_ns": died, "tasks": ["a"]}], score := Scorecard("self-test"))
+    return set(score.failures)
+
+
+def shares(*sizes: tuple[int, int]) -> set[str]:
+    """Returns the promises broken by what two tasks had of a pool of 100, if the first has a floor of 30."""
+    looks = [pools.Look(at, "p", {"a#1": a, "b#1": b}) for at, (a, b) in enumerate(sizes)]
+    pools.judge(looks, 100, {"a": 30}, score := Scorecard("self-test"), "granted")
+    return set(score.failures)
+
+
+def costs(part: str | None, tasks: tuple[str, ...] = (), regions: tuple[str, ...] = ()) -> set[str]:
+    """Returns the promises broken by this death during a fault of `c-r0-mem0`."""
+    event = {"seq": 1, "unix_ns": 2, "part": part, "cause": "", "tasks": tasks, "regions": regions}
+    harms.judge([harms.Harm("", 1, doomed={"c-r0-mem0"})], [event], score := Scorecard("self-test"))
+    return set(score.failures)
+
+
 COPIES: Copies = {"r": [{"m0", "m1"}], "out": [{"m2", "m3"}], "log": [{"m2", "m3"}]}
 
 
@@ -129,6 +150,8 @@ def run() -> int:
     right &= not breaks(*fine, ops=(read(1, 30e9, 35e9), read(1, 45e9, 61e9)))
     right &= not (misjudges(0) or misjudges(1, "a", "b"))
     right &= not misplaced([first, read(0, 7, 8), unanswered, read(2, 9, 10)], [(5, 6)])
+    right &= not (ticks((1, 7, 1), (2, 7, 3), (4, 8, 1), died=3) or costs("c-r0-mem0"))
+    right &= not shares((10, 90), (30, 70), (60, 70), (60, 40), (30, 70))
     if not right or graph().domain(COPIES, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
         raise AssertionError("a checker rejects a right record")
     copy, circle = "r > out log", ["r > out", "out > log", "log > out"]
@@ -183,6 +206,16 @@ def run() -> int:
         "a volume that an upgrade forgot": not keeps({"ids": {}}, {"ids": {"v": [1]}}),
         "an id that an upgrade changed": not keeps({"ids": {"v": [2]}}, {"ids": {"v": [1]}}),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
+        "two lives of a service at once": "once" in ticks((1, 7, 1), (2, 8, 1), (3, 7, 2)),
+        "two copies of a moved service": ticks((1, 7, 1), (2, 7, 2), (3, 7, 2)) == {"forward"},
+        "a moved service that goes back": ticks((1, 7, 5), (2, 7, 4)) == {"forward"},
+        "a service that runs on after its death": ticks((1, 7, 1), (3, 7, 2), died=2) == {"4"},
+        "a service that is empty without a death": ticks((1, 7, 1), (3, 8, 1)) == {"7"},
+        "a pool that is a byte over": shares((30, 70), *[(31, 70)] * pools.LOOKS) == {"pool"},
+        "a floor that is a byte short": shares((30, 70), (29, 70)) == {"floors"},
+        "a bystander's death": costs("d-r0-mem0") == {"spared"},
+        "a mirrored task that dies with one blade": costs("c-r0-mem0", ("a",)) == {"7"},
+        "a mirrored region that breaks with one blade": costs("c-r0-mem0", (), ("dram",)) == {"1"},
         "a program's zeroed page": complains(PROGRAM),
         "halves of two whole writes": GARBAGE in halves("r", 0, image("r", 0, 2) + image("r", 1, 4)),
         "a half in the wrong place": GARBAGE in halves("r", 0, image("r", 0, 2) + image("r", 0, 3)),

@@ -181,7 +181,12 @@ class LoadedRack(Rack):
         while dead := [part for part in self.status()["parts"] if part["state"] != "live"]:
             for part in dead:
                 if not os.path.exists(f"/proc/{part['pid']}/exe"):
-                    self.must("start", part["name"])
+                    try:
+                        self.must("start", part["name"])
+                    except RuntimeError as refusal:
+                        # A deposed switch may be starting afresh by itself.
+                        if "is already running" not in str(refusal):
+                            raise
             time.sleep(0.1)
 
 

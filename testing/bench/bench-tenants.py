@@ -31,7 +31,7 @@ from tenancy.dram import weigh_native, weigh_paged
 from tenancy.fresh import FRESH
 from tenancy.jobs import JOBS, PROGRAMS, Cache, Failed, Job, ask_redis, call, compile_c, read_dump
 from tenancy.others import OTHERS
-from tenancy.runs import Result, common_options, interrupted, measure, paged, scratch_rack
+from tenancy.runs import Result, check_answer, common_options, interrupted, measure, paged, scratch_rack
 from tenancy.systems import System
 
 GROUPS = {
@@ -123,8 +123,7 @@ def attempt(system: System, native: Result, run: Callable[[], Result]) -> Result
     """Swap may have its program killed, and anyone may be too slow. Any other failure fails the benchmark."""
     try:
         result = run()
-        if result.answer != native.answer:
-            raise Failed("WRONG: its answer is not the native one")
+        check_answer(native, result)
     except TimeoutError as report:
         print(f"... {system.name}: {report}", file=sys.stderr)
         return "unfinished"

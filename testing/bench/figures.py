@@ -25,7 +25,7 @@ ROOT = Path(__file__).resolve().parents[2]
 @dataclass
 class Benchmark:
     command: str
-    """A script in testing/, with `{}` for the binary."""
+    """A script in testing/, with `{}` for the binary, unless it takes that from FATEWIRE."""
     rows: dict[str, str]
     """A pattern for each row of its output. `{name}` stands for a figure."""
     cores: int | None = None
@@ -34,7 +34,8 @@ class Benchmark:
         """The other binary keeps fixed caps, since the pool is measured against those."""
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: self.cores]))
         script, *words = (word.format(binary) for word in shlex.split(self.command) if not (is_other and word == "--pool"))
-        return [*(["taskset", "-c", cores] if self.cores else []), f"testing/{script}", *words]
+        setting = [] if "{}" in self.command else ["env", f"FATEWIRE={binary}"]
+        return [*setting, *(["taskset", "-c", cores] if self.cores else []), f"testing/{script}", *words]
 
     def figures(self, row: str, output: str) -> dict[str, float]:
         found = re.search(re.sub(r"\{(\w+)\}", r"(?P<\1>[0-9.]+)", self.rows[row]), output, re.MULTILINE)
@@ -76,8 +77,8 @@ def crowd(words: str, *percents: int, swap: bool = False) -> Benchmark:
     return tenants(f"crowd {words} --cores 16 --percents {shares}{' --swap --zram' * swap}", rows)
 
 
-def alone(jobs: list[str], *percents: int, swap: bool = False) -> Benchmark:
-    words = f"slowdown --jobs {' '.join(jobs)} --percents {' '.join(map(str, percents))} --scale 0.25"
+def alone(jobs: list[str], *percents: int, swap: bool = False, scale: float = 0.25) -> Benchmark:
+    words = f"slowdown --jobs {' '.join(jobs)} --percents {' '.join(map(str, percents))} --scale {scale}"
     lines = [f"{job} {percent}%" for percent in percents for job in jobs]
     return slowdowns(words, each(lines, "CASE"), ".*: new {x}x cpu {cpu_x}x", swap)
 
@@ -89,6 +90,22 @@ def hosts(cases: dict[str, str], words: str = "", cores: int | None = 8) -> Benc
 
 def each(cases: list[str], pattern: str) -> dict[str, str]:
     return {case: pattern.replace("CASE", re.escape(case)) for case in cases}
+
+
+def takeover(words: str) -> Benchmark:
+    return Benchmark(f"hosts/check-takeovers.py --only '^silent$' {words} --binary {{}}", {"": "silent +stall +{ms} ms"}, 8)
+
+
+def heap(gib: int, *steps: str) -> Benchmark:
+    stall, crash = '"call_s": {call_s}, "stall_s": {stall_s}', '"declared_s": {declared_s}'
+    rows = {step: f'"{step}", "pager_mib": {{pager_MiB}}.*{crash if step == "crash" else stall}' for step in steps}
+    return Benchmark(f"bench/bench-large-heap.py --gib {gib} --steps {' '.join(steps)}", rows)
+
+
+def moves(words: str, criu_alone: bool) -> Benchmark:
+    gaps = r"gaps \[{first_ms}, {second_ms}, {third_ms}\]"
+    rows = {"": f"MiB: {gaps}"} | ({"CRIU alone": f"alone: {gaps}"} if criu_alone else {})
+    return Benchmark(f"bench/bench-moves.py {words} --moves 3 --alone {3 * criu_alone}", rows)
 
 
 OTHERS = ["varnish", "tarantool", "gobuild", "datafusion"]
@@ -113,11 +130,14 @@ BENCHMARKS = {
     "pool/cache": crowd("--jobs others --pool --loop --paced 75", 50),
     "pool/fresh": crowd(f"{FRESH} --pool", 50),
     "pool/fresh-loop": crowd(f"{FRESH} --pool --loop", 50),
+    "pool/fresh-quarter": crowd(f"{FRESH} --pool", 25),
+    "pool/fresh-hosts": crowd(f"{FRESH} --pool --links tls", 50),
     "swap/others": crowd("--jobs others", 50, swap=True),
     "swap/fresh": crowd(FRESH, 50, swap=True),
     "swap/default": crowd("", 50, 75, swap=True),
     "swap/alone": alone(OTHERS, 25, 75, swap=True),
     "alone/others": alone(OTHERS, 25, 75),
+    "alone/fresh": alone(["haproxy", "erlang", "ocaml", "chdb"], 25, scale=0.1),
     "alone/builds": alone(["clang", "rustc"], 25),
     "alone/large": tenants("large", {"": r"\({native_s}s {MiB}M\): new {x}x"}),
     "alone/miss": tenants("miss", {"": "^miss .*: new {mean_us} {p50_us} {p99_us} {cpu_us}cpu-us"}),
@@ -136,12 +156,17 @@ BENCHMARKS = {
     ),
     "dram/cache": tenants("dram", each(["a quarter local", "all local again"], "^new, CASE: .* = {x}x")),
     "dram/cap": tenants("memory --jobs go memcached redis", each(["go", "memcached", "redis"], "^CASE 25% .*={x}x")),
+    "dram/disk": Benchmark(
+        "bench/bench-disk-memory.py --mib 2048",
+        each(["memory", "disk"], '"CASE", "slowdown": {x}, "dram_at_once": {at_once_x}, "dram_at_rest": {at_rest_x}, "rebuild_gib_s": {GiB_s}'),
+    ),
     "pages/shared": basics("pages --links shared", PAGES),
     "pages/sockets": basics("pages --links sockets", PAGES),
     "pages/nbd": basics("nbd", {"": '"ops_per_s":{ops}'}),
     "hosts/1500": hosts(RATES | {"one miss": MISS}),
     "hosts/9000": hosts(RATES, "--mtu 9000"),
     "hosts/rack": hosts({"peak": RATE}, "--pipelines 10", None),
+    "hosts/rack-compressed": hosts({"peak": RATE}, "--pipelines 10 --compress", None),
     "hosts/others": tenants(
         "slowdown --jobs others --percents 25 --scale 0.25 --links tls", each(OTHERS, "^CASE 25% .*: new/tls {x}x")
     ),
@@ -163,11 +188,29 @@ BENCHMARKS = {
         each(STALLS[:3], r"^cache, CASE, ms: p99 {p99_ms}/\S+ longest {max_ms}"),
     ),
     "faults/slow": basics("slow", each(["1ms", "20ms"], "^CASE late: {first_x} times as slow at first, and then {x}")),
+    "links/cuts": Benchmark(
+        "bench/bench-links.py {} --runs 1 --cases cut-300 cut-600",
+        each(["cut-300", "cut-600"], r" CASE: status 0, .* dead \[\].*'longest_stall_ms': {ms}"),
+        8,
+    ),
+    "links/takeover": takeover(""),
+    "links/takeover-busy": takeover("--rate 20000"),
+    "heaps/8": heap(8, "fork", "discard", "crash"),
+    "heaps/100": heap(100, "discard", "crash"),
+    "moves/2": moves("--mib 2048", criu_alone=True),
+    "moves/32": moves("--mib 32768 --value-bytes 64000", criu_alone=False),
     "notices/3000": faults("notices", each(["library", "programs"], NOTICE)),
     "notices/10000": faults("notices --tasks 10000 --only library", each(["library"], NOTICE), 28),
     "notices/five-cores": faults("notices --tasks 10000 --only library", each(["library"], NOTICE), 5),
     "rebuild/light": faults("rebuild --only killed --size 24GiB --rate 100000", REBUILD),
     "rebuild/full": faults("rebuild --only killed --size 24GiB", REBUILD),
+    "rebuild/hosts": Benchmark(
+        "bench/bench-rebuilds.py {} --mib 2048 --sources 1 4 8 --repeats 1",
+        each(["1", "4", "8"], r"sources=CASE \S+ GiB/s={GiB_s} p99_us={p99_us}"),
+    ),
+    "size/pool": Benchmark(
+        "bench/bench-pool.py crowd", each(["asleep", "left"], "CASE: [0-9]+ arbiters take {core_percent}%")
+    ),
     "size/programs": Benchmark(
         "audit/check-crowd.py idle wake --programs 1800 --size 4 --fatewire {}",
         {"idle": "^idle: {cores} cores in all; {threads} threads", "wake": "^wake: together they take {x} times"},

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import ClassVar
 
-from harness import own_mounts, sh
+from harness import own_mounts, scratch_folder, sh
 
 SOURCE = Path(__file__).resolve().parents[2]
 CLASS = "[class.svc]\nrestart = true\nmovable = true\n"
@@ -30,6 +30,14 @@ def use_criu() -> str:
         unpack = SOURCE / "testing/install/unpack-criu", SOURCE / "target/criu"
         os.environ["FATEWIRE_CRIU"] = subprocess.check_output(unpack, text=True).strip()
     return os.environ["FATEWIRE_CRIU"]
+
+
+def before_restore(command: str) -> None:
+    """Has the racks that start from now on run a shell command in each move, once the source is gone."""
+    wrapper = scratch_folder() / "criu"
+    wrapper.write_text(f'#!/bin/sh\n[ "$1" != restore ] || {{ {command}; }}\nexec {use_criu()} "$@"\n')
+    wrapper.chmod(0o755)
+    os.environ["FATEWIRE_CRIU"] = str(wrapper)
 
 
 class Connection:

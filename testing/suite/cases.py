@@ -16,7 +16,7 @@ IMPORT = r"^\s*(?:from|import) (?:regressions\.\w+\.)?(\w+)"
 
 @dataclass(eq=False)
 class Case:
-    """One test. docs/testing.md describes its `marks`."""
+    """One test. docs/contributing/testing.md describes its `marks`."""
 
     name: str
     kind: str

@@ -168,7 +168,9 @@ def java(inputs: Path, scale: float, passes: int = 6) -> Job:
     call(inputs, "javac", "-d", ".", PROGRAMS / "Records.java")
     heap = f"-Xmx{int(32 + 800 * scale)}m"
     sizes = str(int(300_000 * scale)), str(passes)
-    return Job(["java", heap, "-XX:ActiveProcessorCount=4", "-cp", str(inputs), "Records", *sizes])
+    # By default a JVM prints its warnings on stdout, among the answers.
+    options = [heap, "-XX:ActiveProcessorCount=4", "-Xlog:disable", "-Xlog:all=warning:stderr"]
+    return Job(["java", *options, "-cp", str(inputs), "Records", *sizes])
 
 
 def go(inputs: Path, scale: float, passes: int = 6) -> Job:

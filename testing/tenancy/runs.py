@@ -2,7 +2,7 @@
 
 import argparse
 import contextlib
-import hashlib
+import itertools
 import json
 import re
 import signal
@@ -36,6 +36,7 @@ class Result:
     """Until the job's own first command began."""
     end_seconds: float = 0
     """From the end of its work until its last process had gone. Only a batch job's `seconds` include it."""
+    program: str = ""
     answer: str = ""
     peak_mib: float = 0
     """The most resident anonymous memory in the first process and its descendants, plus what the job shares."""
@@ -77,7 +78,7 @@ def measure(
     `at_end` is called, untimed, when the work is done and its task still exists. `weigh` replaces the usual sample.
     The error for an unfinished job says what its threads were doing, and what `explain` said at that time.
     """
-    result, ended = Result(), threading.Event()
+    result, ended = Result(program=Path(job.command[0]).name), threading.Event()
     reports: list[str] = []
 
     def watch() -> None:
@@ -87,7 +88,7 @@ def measure(
             result.first_mib = max(result.first_mib, sizes[0])
             if time.monotonic() - began > limit or interrupted:
                 if not reports:
-                    what = f"{Path(job.command[0]).name} unfinished after {time.monotonic() - began:.0f} s"
+                    what = f"{result.program} unfinished after {time.monotonic() - began:.0f} s"
                     reports.append(f"{what}, {'as it ended' if result.seconds else 'in its work'}")
                     reports.extend([stuck.describe(family(child.pid)), read(folder / "err")[-1500:].strip(), explain()])
                 kill()
@@ -130,8 +131,7 @@ def measure(
         if child.returncode or complaint:
             context = "\n".join(["after it was killed:", *reports]) if reports else read(folder / "err")[-1500:]
             raise Failed(f"status {child.returncode}. {complaint} {context}".strip())
-        answer = (folder / "out").read_text() + said + job.afterwards(folder)
-        result.answer = hashlib.sha256(answer.encode()).hexdigest()
+        result.answer = (folder / "out").read_text() + said + job.afterwards(folder)
         result.start_seconds = (folder / "began").stat().st_mtime - (folder / "asked").stat().st_mtime
         summaries = [line for line in read(folder / "err").splitlines() if '"stall_share":' in line]
         result.summary = json.loads(summaries[-1]) if summaries else {}
@@ -139,10 +139,16 @@ def measure(
     return result
 
 
+def check_answer(native: Result, result: Result) -> None:
+    """The error shows the first three lines that differ, since a warning on stdout also changes an answer."""
+    pairs = itertools.zip_longest(native.answer.splitlines(True), result.answer.splitlines(True), fillvalue="")
+    if lines := [f"line {n}: {got!r:.300}, not {due!r:.300}" for n, (due, got) in enumerate(pairs, 1) if got != due]:
+        raise Failed("\n".join([f"WRONG: its answer is not the native one ({result.program})", *lines[:3]]))
+
+
 def measure_against(native: Result, job: Job, prefix: Sequence[str], limit: float, period: float = 0.02) -> Result:
     result = measure(job, prefix, limit, period)
-    if result.answer != native.answer:
-        raise Failed("WRONG: its answer is not the native one")
+    check_answer(native, result)
     return result
 
 

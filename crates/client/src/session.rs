@@ -51,6 +51,8 @@ pub(crate) struct Session {
 struct Inbox {
     buffer: Vec<u8>,
     answer: Option<Result<Answer, Refusal>>,
+    /// Whether that is worth waiting for without a timeout. See [`FromProcessor::Insisting`].
+    is_insisting: bool,
     channel_answer: Option<Result<Option<OwnedFd>, String>>,
     advice: VecDeque<String>,
     volume_news: VecDeque<VolumeNews>,
@@ -62,6 +64,7 @@ impl Session {
         let inbox = Inbox {
             buffer: vec![0; PACKET_BYTES_MAX],
             answer: None,
+            is_insisting: false,
             channel_answer: None,
             advice: VecDeque::new(),
             volume_news: VecDeque::new(),
@@ -179,10 +182,10 @@ impl Session {
                     let failure = self.final_error().filter(|final_error| matches!(final_error, Error::Failed(_)));
                     return Err(failure.unwrap_or_else(|| gone("closed the connection")));
                 }
-                None if late => return Err(gone("does not answer")),
+                None if late && !inbox.is_insisting => return Err(gone("does not answer")),
                 None => drop(inbox),
             }
-            waiter.wait(Some(deadline.saturating_duration_since(Instant::now())));
+            waiter.wait((!late).then(|| deadline.saturating_duration_since(Instant::now())));
         }
     }
 
@@ -253,8 +256,9 @@ impl Session {
                         }
                         _ => {}
                     }
-                    inbox.answer = Some(answer);
+                    (inbox.answer, inbox.is_insisting) = (Some(answer), false);
                 }
+                Some(FromProcessor::Insisting) => inbox.is_insisting = true,
                 Some(FromProcessor::VolumeNews(news)) => {
                     inbox.volume_news.drain(..inbox.volume_news.len().saturating_sub(ADVICE_MAX - 1));
                     inbox.volume_news.push_back(news);

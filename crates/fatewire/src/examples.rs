@@ -23,8 +23,8 @@ fn shell_blocks(page: &Path) -> Vec<String> {
 #[test]
 fn every_example_parses() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let pages =
-        root.join("docs").read_dir().unwrap().map(|entry| entry.unwrap().path()).chain([root.join("README.md")]);
+    let entries = ["docs", "docs/contributing"].into_iter().flat_map(|folder| root.join(folder).read_dir().unwrap());
+    let pages = entries.map(|entry| entry.unwrap().path()).chain([root.join("README.md")]);
     let pages = pages.filter(|page| page.extension().is_some_and(|ending| ending == "md"));
     let mut texts: Vec<_> = pages.flat_map(|page| shell_blocks(&page)).collect();
     help_examples(&Cli::command(), &mut texts);

@@ -6,6 +6,7 @@ Found by a model tester. It is open.
 
 **Cause.** By reading at 0ef09670: Not proven. `access/pager/src/trace/helpers/dismissal.rs:28` waits for the evictor, but not for the pager's own calls on that address space. It showed only with eviction: never in 1,366 exits under a cap that fits, or in 659 native ones.
 
-**Fix.** None was attempted.
+**Fix.** None was attempted. The pager's threads would have to count their calls on a space, which are fills and reads of `pagemap`, `mem` and `smaps`, and the exit would refuse new ones and wait for the rest.
+A JVM's warning about its `hsperfdata` file [is not this bug](../../checks/a-jvms-warning-is-its-own-race.md).
 
 **Test.** `testing/regressions/containers/a-lock-outlives-its-process.py`, which is expected to fail.

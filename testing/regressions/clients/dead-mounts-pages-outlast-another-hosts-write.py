@@ -16,6 +16,14 @@ pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
 for _ in sys.stdin:
     print(pages[:3].decode(), flush=True)
 """
+# It tells the two texts by their lengths.
+FOLDER_READER = """
+import os, sys
+folder = os.open(os.path.dirname(sys.argv[1]), os.O_RDONLY)
+for _ in sys.stdin:
+    print("old" if os.stat("file", dir_fd=folder).st_size == 4 else "newer", flush=True)
+"""
+HELD = os.environ.get("HELD", "page")
 SHARES = {
     "a": 'controllers = ["ctl0"]\nracks.0 = { switches = 1, processors = 1, memory = 1, storage = 1 }',
     "b": "racks.0 = { switches = 1, processors = 1, memory = 1, storage = 1 }",
@@ -30,23 +38,24 @@ def test():
         rack("volume", "create", "data", "--size", "32MiB")
         mount("a", first)
         write(first, "old")
-        reader = rack.launch("python3", "-c", READER, f"{first}/file", stdin=PIPE, stdout=PIPE, text=True)
+        code = READER if HELD == "page" else FOLDER_READER
+        reader = rack.launch("python3", "-c", code, f"{first}/file", stdin=PIPE, stdout=PIPE, text=True)
 
         def read():
             print(file=reader.stdin, flush=True)
             return reader.stdout.readline().strip()
 
-        need(read() == "old", "the file was not mapped")
+        need(read() == "old", f"the {HELD} could not be read")
         if not CONTROL:
             send(rack.task("first")["pid"], signal.SIGKILL)
             until("the mount's failure", lambda: rack.task("first")["state"] == "failed", 10)
             mount("b", second)
-        write(first if CONTROL else second, "new")
+        write(first if CONTROL else second, "newer")
         found = read()
         reader.kill()
         reader.wait()
         rack.attempt("stop", "first" if CONTROL else "second")
-        return found == "old", f"the mapped page holds {found!r}"
+        return found == "old", f"the {HELD} shows {found!r}"
 
 
 own_mounts()

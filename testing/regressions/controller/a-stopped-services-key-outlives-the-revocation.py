@@ -1,5 +1,5 @@
 # id: control-10 at 0ef09670
-"""After `--revoke` and then `stop`, as docs/cluster.md advises for a stolen key, nothing of that service's still works.
+"""After `--revoke` and then `stop`, as docs/tenants.md advises for a stolen key, nothing of that service's still works.
 
 The old key has started a service that saves its credentials, and crashes every two seconds. The operator stops it a few
 seconds after the revocation. The saved file then tries to delete a volume.

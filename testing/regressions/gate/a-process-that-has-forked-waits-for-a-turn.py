@@ -1,6 +1,4 @@
 # id: gate-7 at 0ef09670
-# expected to fail: A process that forked while it was small waits 19 s for a turn, with no message.
-# race: whether the process is held depends on how busy each one is measured to be
 """A process forks while it is small, and then grows beside a busy one. It waits for a turn for about 19 s, though a process that has
 forked is promised never to. With CONTROL=1 it forks after it has grown."""
 

@@ -1,5 +1,5 @@
 # id: links-14 at 0ef09670
-"""An idle rack does not poll (docs/ports.md), also while a firewall rejects some of its connections.
+"""An idle rack does not poll (docs/contributing/ports.md), also while a firewall rejects some of its connections.
 
 A controller replica is killed, and the firewall of the processor blade's own host rejects what goes to that replica's host, in the default way,
 with an ICMP error. The blade's processor time is measured for 4 s. CONTROL=1 has no firewall.

@@ -1,5 +1,3 @@
-# expected to fail: An automatic cap goes on falling when memory blades on another host are short, which ends even a sleeping program.
-# race: it shows on crowded cores
 """A program sleeps with 150 MiB, all local, and is resized to `auto`. Its memory blades have a host of 160 MiB (a cgroup).
 CONTROL=1 leaves its cap fixed."""
 

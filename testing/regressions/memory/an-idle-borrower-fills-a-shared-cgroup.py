@@ -1,4 +1,3 @@
-# expected to fail: An idle borrower keeps its loan in a cgroup that it shares with other tasks but not with its blade, so the kernel may kill one of them.
 """Two `run`s share a cgroup of 200 MiB. The first has a floor of 16 MiB, borrows 140 and sleeps. The second then fills its floor of 100 MiB.
 CONTROL=1 gives the first a fixed cap."""
 
@@ -6,13 +5,13 @@ import time
 
 from harness import CONTROL, cgroup, main
 from holder import grow, hold, pooled_rack, start
-from small_host import confine, kills
+from small_host import confine, kills, start_runs_in
 
 
 def test():
     with cgroup("memory") as group, pooled_rack() as rack:
         confine(group, 200, rack)
-        rack.wrapper = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', group / "cgroup.procs"]
+        start_runs_in(group, rack)
         hold(rack, "borrower", "16MiB" if CONTROL else "16MiB..", 140)
         time.sleep(1.5)
         grow(start(rack, "cache", "100MiB.."), 85)

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: admin-2
-"""A backup is started beside its original, as docs/cluster.md allows. It has the original's mount service.
+"""A backup is started beside its original, as docs/restoring.md allows. It has the original's mount service.
 
 At the original's next `down` and `up`, the copy mounts its own volume on that folder first. A program of the original
 then reads the backup's old file, and what it syncs there never reaches the original's volume.

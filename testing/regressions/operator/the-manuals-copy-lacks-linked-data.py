@@ -1,5 +1,5 @@
 """A cluster's `parts` folder is a symbolic link to another disk. The operator copies the cluster with the command in
-docs/cluster.md, and that disk is then lost. The copy must have the volume. CONTROL=1 makes no link."""
+docs/restoring.md, and that disk is then lost. The copy must have the volume. CONTROL=1 makes no link."""
 
 import os
 import re
@@ -9,7 +9,7 @@ from pathlib import Path
 from harness import CONTROL, verdict
 from regressions.operator.area import ROOT, Cluster, sh
 
-manual = (Path(os.environ["FATEWIRE_SRC"]) / "docs/cluster.md").read_text()
+manual = (Path(os.environ["FATEWIRE_SRC"]) / "docs/restoring.md").read_text()
 (command,) = re.findall(r"copy each host's folder with `(.*?)`", manual)
 original, copy = Cluster("original"), Cluster("copy")
 original.up("--processors", 1, "--memory", 1, "--storage", 2, "--pipelines", 1, "--blade-size", "64MiB")

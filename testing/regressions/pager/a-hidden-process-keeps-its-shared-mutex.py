@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-# expected to fail: If `run` is not root, a process that forbids inspection can leave a shared robust mutex locked at its death, when it also held one in a remote page.
-# loss: a dead owner's mutex stays locked
-"""The kernel tells an ordinary user's pager neither where such a process has its list of robust mutexes, nor what is in it."""
+# variants: HOW=spawns
+"""A process that forbids inspection must leave its shared mutex released too, though the kernel does not tell an ordinary user's
+pager where its threads have their lists. With HOW=spawns the thread begins after that."""
 
 import os
 import runpy
 from pathlib import Path
 
-os.environ["HOW"] = "hides"
+os.environ.setdefault("HOW", "hides")
 runpy.run_path(str(Path(__file__).with_name("a-killed-task-releases-its-shared-mutex.py")))

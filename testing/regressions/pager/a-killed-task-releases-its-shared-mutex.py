@@ -22,7 +22,7 @@ def test():
         program, file = rack.build("holder.c"), rack.root / "lock"
         file.write_bytes(bytes(PAGE))
         file.chmod(0o666)
-        fatewire = ordinary_run(rack) if HOW == "hides" else [FATEWIRE]
+        fatewire = ordinary_run(rack) if HOW in ("hides", "spawns") else [FATEWIRE]
         run = rack.run(None, *fatewire, "run", "--local", "256MiB" if CONTROL else "8MiB", "--", program, file, HOW)
         said = run.stdout.readline().split()
         need(len(said) == 2, said)

@@ -1,4 +1,5 @@
-"""A service holds a System V semaphore with `SEM_UNDO`. After `move` it must still hold it. One that another program took earlier must not stop the move."""
+"""A service holds a System V semaphore with `SEM_UNDO`. `move` must be refused for that, and it must still hold it.
+One that another program took earlier must not stop the move."""
 # one way: a movable service is always traced
 
 import ctypes
@@ -32,7 +33,8 @@ def test():
         start("holder", own)
         libc.semop(own, struct.pack("HhhHhh", 1, 1, 0, 1, -1, 0), 2)  # The holder is no longer its last user.
         said = "" if CONTROL else rack.attempt("move", "holder").stderr
-        return libc.semctl(own, 1, GETVAL) != 1, f"`move` said {said!r}"
+        is_refused = CONTROL or "runs on, because it may hold a System V semaphore" in said
+        return not is_refused or libc.semctl(own, 1, GETVAL) != 1, f"`move` said {said!r}"
 
 
 use_criu()

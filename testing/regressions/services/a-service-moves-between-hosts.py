@@ -1,7 +1,7 @@
 """A Redis moves to another host and back under checked load. A move to a host where its port is taken is refused first.
 
 MODE names another server. CONTROL=1 leaves it where it is."""
-# variants: MODE=memcached MODE=nginx
+# variants: MODE=memcached MODE=nginx MODE=jvm
 # one way: a movable service is always traced
 
 import subprocess

@@ -1,5 +1,4 @@
 # id: upgrade-7 at 0ef09670
-# expected to fail: After 1,000 short jobs that mapped a volume have ended, a blade with one task and 4,096 descriptors refuses `restart`: "its limit on open files is too low".
 """`restart --all` must keep a processor blade's one running task, however many jobs have come and gone there.
 
 The blade may open 4,096 files, which is enough for 960 tasks. Four tenants each run 250 short jobs that map a volume, one

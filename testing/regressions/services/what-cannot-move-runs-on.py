@@ -22,6 +22,8 @@ OBSTACLES = {
     "a namespace": "ctypes.CDLL(None).unshare(0x04000000)",
     "SO_REUSEADDR": "kept = socket.socket(); kept.bind(('', 7100)); kept.listen(); "
     "peer = socket.create_connection(('127.0.0.1', 7100)); kept.accept()[0].close(); peer.close()",
+    "not of one of its own processes": "kept = open(f'/proc/{os.getppid()}/stat')",
+    "no longer there": "gone = os.dup2(0, 99); kept = open('/proc/self/fdinfo/99'); os.close(gone)",
 }
 PROGRAM = """import ctypes, fcntl, itertools, mmap, os, signal, socket, struct, tempfile, threading, time
 heap = bytearray(os.urandom(1 << 20) * 40)

@@ -88,6 +88,11 @@ impl Disk {
         Self(Arc::new(Mutex::new(Contents { durable, ..Contents::default() })))
     }
 
+    /// The empty memory of the blade's next process.
+    pub fn fresh_memory(&self) -> Self {
+        Self(Arc::new(Mutex::new(Contents { reached: self.contents().reached.clone(), ..Contents::default() })))
+    }
+
     fn contents(&self) -> MutexGuard<'_, Contents> {
         self.0.lock().expect("one thread uses a disk")
     }
@@ -115,6 +120,11 @@ impl Disk {
     /// The last write that the copy ever applied in this term.
     pub fn reached(&self, group: GroupId, term: u64) -> u64 {
         self.contents().reached.get(&(group, term)).copied().unwrap_or(0)
+    }
+
+    /// The same, in any term.
+    pub fn last_write(&self, group: GroupId) -> u64 {
+        self.contents().reached.range((group, 0)..=(group, u64::MAX)).map(|(_, seq)| *seq).max().unwrap_or(0)
     }
 
     /// What a page holds: none for a hole.

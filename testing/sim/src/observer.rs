@@ -12,7 +12,7 @@ use fatewire_control_state::query::EventKind;
 use fatewire_wire::command::{Command, MoveRequest, MoveRoute, Refusal, Reply};
 use fatewire_wire::copies::{GroupChange, NewTerm};
 use fatewire_wire::domain::{Break, Verdict};
-use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
+use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionRow, RegionState, TaskState, View};
 use fatewire_wire::{Generation, GroupId, Identity, Incarnation, MapId, RegionId, Version};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +27,7 @@ pub(crate) struct Observer {
     inherited: BTreeSet<Incarnation>,
     /// Volumes that have lost unflushed writes.
     rolled_back: BTreeSet<RegionIndex>,
-    /// The generations of regions that were lost, and that a former member's copy has brought back as tainted.
+    /// The generations of regions that were lost, and that a copy which lacks writes has brought back as tainted.
     pub stale: BTreeSet<(RegionId, Generation)>,
     /// The volumes that have not been flushed since one of their tasks died with its processor, each with the version
     /// of that death.
@@ -124,7 +124,9 @@ impl Rig {
                 let complaint = || format!("group {group} has forked, and nothing went back: {sides}");
                 self.history.borrow_mut().record.expect(Promise::Resumes, is_due, complaint);
             }
-            (Command::ChangeGroup { group, change: GroupChange::Doubt(_), .. }, _) => self.observe_doubt(*group),
+            (Command::ChangeGroup { group, change: GroupChange::Doubt(members), .. }, _) => {
+                self.observe_doubt(*group, members)
+            }
             (Command::FinishRebuild { .. }, _) => {
                 self.cover("copies rebuilt");
                 let sown: u64 = self.parts.iter().map(|part| part.disk.take_sown()).sum();
@@ -223,7 +225,7 @@ impl Rig {
 
     /// Checks that a region is in doubt only if it has lost a blade together with a majority and the switch's lease, and
     /// adds its break to the history.
-    fn observe_doubt(&mut self, group: GroupId) {
+    fn observe_doubt(&mut self, group: GroupId, members: &[Incarnation]) {
         self.cover("regions in doubt after a cold start");
         let GroupRow { region: id, inherited, .. } = self.observer.before.groups[&group];
         let (&region, _) = self.observer.regions.iter().find(|(_, it)| **it == id).expect("the rig made this region");
@@ -232,9 +234,16 @@ impl Rig {
             || self.observer.log_went_back;
         let complaint = || format!("r{region} is in doubt for no reason");
         self.history.borrow_mut().record.expect(Promise::WritesSurvive, is_due, complaint);
-        let before = &self.observer.before.regions[&id];
-        if matches!(before.state, RegionState::Lost(_)) && !self.observer.log_went_back {
-            self.observer.stale.insert((id, before.generation));
+        let RegionRow { state, generation, .. } = self.observer.before.regions[&id].clone();
+        if matches!(state, RegionState::Lost(_)) && !self.observer.log_went_back {
+            let last_write = self.parts.iter().map(|part| part.disk.last_write(group)).max().unwrap_or(0);
+            let copy_of = |member: &Incarnation| self.holder(self.view(), *member)?.disk.copy(group);
+            if members.first().and_then(copy_of).is_some_and(|copy| copy.position.seq < last_write) {
+                self.observer.stale.insert((id, generation));
+                self.cover("lost regions that an old copy brought back");
+            } else if !members.is_empty() {
+                self.cover("lost regions that their latest copy brought back");
+            }
         }
         self.record_undeclared_taint(region);
     }

@@ -215,7 +215,7 @@ impl Rig {
         part.boot = Boot(self.random.random());
         part.had_fault = part.faults > 0;
         if part.kind == PartKind::Memory {
-            part.disk = Disk::new(false);
+            part.disk = part.disk.fresh_memory();
         }
         let fixed = fixed_addresses || part.kind == PartKind::Controller;
         let address = part.address(if fixed { 1 } else { self.random.random() });

@@ -9,6 +9,7 @@ use std::fs::Permissions;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
@@ -30,7 +31,7 @@ impl Image {
             tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(path_of(&temporary));
         let private = private.map_err(unusable)?;
         let path = private.path().join(FILE_NAME);
-        let server = show(Arc::new(Strict { device, loss: OnceLock::new() }), &path, Users::FileSystem)?;
+        let server = show(Arc::new(Strict::new(device)), &path, Users::FileSystem)?;
         let opened = open(&path);
         unmount(&path, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;
         Ok((Self(server), opened))
@@ -46,15 +47,30 @@ impl Image {
 ///
 /// FUSE cuts a loop device's large write in two. If only the second piece fails, the write returns short, and some kernels
 /// take that for success.
+///
+/// It passes a flush on only if that has something to save. ext4 asks for one at every `fsync`, even of a clean file, and a
+/// database that recovers syncs all its files in turn.
 struct Strict<D> {
     device: Arc<D>,
     loss: OnceLock<io::ErrorKind>,
+    /// How many changes have finished. What an earlier user of the device left unflushed counts as the first.
+    finished: AtomicU64,
+    /// How many of those are durable.
+    durable: AtomicU64,
 }
 
 impl<D> Strict<D> {
-    fn change(&self, change: impl FnOnce(&D) -> io::Result<()>) -> io::Result<()> {
+    fn new(device: Arc<D>) -> Self {
+        Self { device, loss: OnceLock::new(), finished: AtomicU64::new(1), durable: AtomicU64::new(0) }
+    }
+
+    fn unless_lost(&self, call: impl FnOnce(&D) -> io::Result<()>) -> io::Result<()> {
         self.loss.get().map_or(Ok(()), |kind| Err(io::Error::from(*kind)))?;
-        change(&self.device).inspect_err(|error| _ = self.loss.set(error.kind()))
+        call(&self.device).inspect_err(|error| _ = self.loss.set(error.kind()))
+    }
+
+    fn change(&self, change: impl FnOnce(&D) -> io::Result<()>) -> io::Result<()> {
+        self.unless_lost(change).inspect(|()| _ = self.finished.fetch_add(1, SeqCst))
     }
 }
 
@@ -76,7 +92,14 @@ impl<D: Device> Device for Strict<D> {
     }
 
     fn flush(&self) -> io::Result<()> {
-        self.change(D::flush)
+        self.unless_lost(|device| {
+            let covers = self.finished.load(SeqCst);
+            if self.durable.load(SeqCst) < covers {
+                device.flush()?;
+                self.durable.fetch_max(covers, SeqCst);
+            }
+            Ok(())
+        })
     }
 
     fn is_blank(&self, offset: u64, bytes: u64) -> io::Result<bool> {
@@ -88,9 +111,15 @@ impl<D: Device> Device for Strict<D> {
 mod tests {
     use super::*;
     use std::process::Command;
+    use std::sync::Mutex;
 
     /// It takes writes only within its first MiB.
-    struct Faulty;
+    #[derive(Default)]
+    struct Faulty {
+        flushes: AtomicU64,
+        /// Each flush holds this while it runs.
+        disk: Mutex<()>,
+    }
 
     impl Device for Faulty {
         fn bytes(&self) -> u64 {
@@ -110,6 +139,8 @@ mod tests {
         }
 
         fn flush(&self) -> io::Result<()> {
+            self.flushes.fetch_add(1, SeqCst);
+            drop(self.disk.lock());
             Ok(())
         }
 
@@ -123,6 +154,35 @@ mod tests {
         let script =
             "sync $0 && echo synced; dd if=/dev/zero of=$0 bs=1280K count=1 conv=notrunc; sync $0 || echo refused";
         let run = |path: &Path| Command::new("sh").args(["-c", script]).arg(path).output().unwrap();
-        assert_eq!(Image::serve(Arc::new(Faulty), run).unwrap().1.stdout, b"synced\nrefused\n");
+        assert_eq!(Image::serve(Arc::new(Faulty::default()), run).unwrap().1.stdout, b"synced\nrefused\n");
+    }
+
+    #[test]
+    fn only_the_first_flush_and_those_after_a_change_reach_the_device() {
+        let strict = Strict::new(Arc::new(Faulty::default()));
+        let after_two_flushes = || {
+            strict.flush().and_then(|()| strict.flush()).unwrap();
+            strict.device.flushes.load(SeqCst)
+        };
+        assert_eq!(after_two_flushes(), 1);
+        strict.write(0, b"new").unwrap();
+        assert_eq!(after_two_flushes(), 2);
+        strict.zero(0, 3).unwrap();
+        assert_eq!(after_two_flushes(), 3);
+    }
+
+    #[test]
+    fn a_flush_does_not_cover_a_write_that_finishes_while_it_runs() {
+        let strict = Strict::new(Arc::new(Faulty::default()));
+        std::thread::scope(|scope| {
+            let _slow = strict.device.disk.lock();
+            scope.spawn(|| strict.flush().unwrap());
+            while strict.device.flushes.load(SeqCst) == 0 {
+                std::thread::yield_now();
+            }
+            strict.write(0, b"late").unwrap();
+        });
+        strict.flush().unwrap();
+        assert_eq!(strict.device.flushes.load(SeqCst), 2);
     }
 }

@@ -68,7 +68,9 @@ pub fn serve(
     // A close would wait for a processor blade that is paused, and keep the service's next attempt waiting too.
     let served =
         mount.serve(false, io::stdin().as_fd()).inspect_err(|error| task.crash(Cause::Crashed(error.to_string())));
-    Ok(send(io::stdout(), &served.and_then(|()| Ok(task.close(0)?)).map_err(describe))?)
+    // An error here would fail the program, whose files have all been written.
+    let closed = served.and_then(|()| Ok(users::until_settled(|| task.close(0))?));
+    Ok(send(io::stdout(), &closed.map_err(describe))?)
 }
 
 /// The mounts of a `run` task's volumes.

@@ -75,6 +75,14 @@ impl Pager {
         Due { awake: dozing.min(chores.meter.tick(self, spaces)), dozing }
     }
 
+    /// Says whether the host's pool has a set size. A fixed cap then covers the whole overhead, as a lent one always does.
+    pub fn set_in_sized_pool(self: &Arc<Self>, is_in: bool) {
+        if self.ledger.budget.set_in_sized_pool(is_in) {
+            self.make_room();
+            self.report();
+        }
+    }
+
     /// Changes the cap. Reclaimers evict any excess in the background, and faults continue meanwhile.
     pub fn resize(self: &Arc<Self>, cap: i64) {
         self.end_loan(cap);

@@ -371,8 +371,12 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
             match call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) {
                 Ok(_) => return Ok(outcome::TAKEN),
                 Err(kernel::ENOENT | kernel::EFAULT) => return Ok(outcome::ABSENT),
-                // The page may just be shared copy-on-write, so unshare it.
-                Err(kernel::EBUSY) => drop(advise(source, PAGE, ADVISE_POPULATE_WRITE)),
+                // The page may just be shared copy-on-write, so unshare it. The kernel judges a large folio by its first page,
+                // which may be out of reach, so also split that. `MADV_COLD` of one page does.
+                Err(kernel::EBUSY) => {
+                    let _ = advise(source, PAGE, ADVISE_POPULATE_WRITE);
+                    let _ = advise(source, PAGE, ADVISE_COLD);
+                }
                 // The program has read the staging buffer.
                 Err(kernel::EEXIST) => drop(advise(target, PAGE, ADVISE_DONTNEED)),
                 // The program's `mlockall` may have locked the source or the target.

@@ -84,6 +84,7 @@ impl Rack {
     fn begin_term(&mut self, id: GroupId, NewTerm { members, floor, exposed, aside }: NewTerm) -> CommandResult {
         let row = self.view().groups[&id].clone();
         self.check_members(&row, &members)?;
+        let members = self.within_tiers(&row, members);
         let is_member = |blade: PartId| members.iter().any(|it| it.part == blade);
         let is_kept = |blade: &PartId| was_whole(&row, *blade) && aside.iter().all(|it| it.blade != *blade);
         let former: Vec<_> = holders(&row).filter(|it| row.floor.is_some() && !is_member(*it) && is_kept(it)).collect();

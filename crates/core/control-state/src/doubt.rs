@@ -33,6 +33,7 @@ impl Rack {
         } else if info.kind == RegionKind::Region {
             self.check_members(row, &members)?;
         }
+        let members = self.within_tiers(row, members);
         let is_lost = self.is_lost(region);
         if !is_lost {
             self.condemn_dependents(region, &Cause::LostWrites(region));

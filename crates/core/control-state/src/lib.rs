@@ -240,7 +240,8 @@ impl Rack {
             Command::Rejoin { join, epoch } => return self.join(join, Some(epoch)).map(Some),
             Command::ConfirmDeath { dead, .. } => self.record_harmless(dead),
             Command::AddTask { processor, task } => {
-                self.check_processor(processor, task.tenant == fatewire_wire::restore::BACKUP_TENANT)?;
+                let is_backup = task.tenant == fatewire_wire::restore::BACKUP_TENANT;
+                self.check_processor(processor, is_backup || self.is_heirs_mount(processor, &task))?;
                 return self.add_task(processor, task).map(Reply::Admitted).map(Some);
             }
             Command::AddAttempt { processor, task, service } => {

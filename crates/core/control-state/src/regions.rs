@@ -137,7 +137,7 @@ impl Rack {
 
     pub(crate) fn check_unmapped(&self, id: RegionId) -> CommandResult {
         let maps = self.index.maps_of_region.list(id);
-        let Some(first) = maps.first() else { return Ok(()) };
+        let Some(first) = maps.first() else { return self.check_not_kept(None, id) };
         let (title, tasks) = (self.state.regions[&id].title(), count(maps.len(), "task"));
         let task = &self.state.tasks[&self.view().mappings[first].task].name;
         invalid(format!("{title} is mapped by {tasks}; stop them first, as with `fatewire stop {task}`"))

@@ -5,8 +5,8 @@
 
 use crate::Rack;
 use crate::state::{RegionInfo, RegionKind, State, kind_noun};
-use fatewire_wire::PartId;
-use fatewire_wire::view::{PartKind, PartRow};
+use fatewire_wire::view::{GroupRow, PartKind, PartRow};
+use fatewire_wire::{Incarnation, PartId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Tier {
@@ -59,6 +59,16 @@ impl State {
 impl Rack {
     pub(crate) fn tiers(&self, region: &RegionInfo) -> impl Iterator<Item = (Tier, u8)> + Clone + use<> {
         region.tiers(self.state.class(&region.class).replicas)
+    }
+
+    /// The first of `members` in each tier, up to its share. After a cold start the switch may find both ends of a move whole.
+    pub(crate) fn within_tiers(&self, row: &GroupRow, mut members: Vec<Incarnation>) -> Vec<Incarnation> {
+        let region = &self.state.regions[&row.region];
+        for (tier, share) in region.tiers(row.replicas).filter(|_| region.is_on_disk) {
+            let mut places = 0..share;
+            members.retain(|it| self.state.tier(it.part) != Some(tier) || places.next().is_some());
+        }
+        members
     }
 
     /// The blades of a tier that are live and not drained.

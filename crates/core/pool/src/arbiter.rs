@@ -1,6 +1,7 @@
 //! One processor blade's part in its host's pool. A *round* reads the demands of the blade's tasks, applies the law to the
 //! whole ledger, grants what that gives them, and rings the arbiters whose tasks it concerns too.
 
+mod cgroups;
 mod lag;
 mod peers;
 mod seat;
@@ -8,6 +9,7 @@ mod seat;
 use crate::law::{self, Award, Claim, Group};
 use crate::ledger::{Entry, Ledger, Process};
 use crate::queue;
+use cgroups::SharedCgroups;
 use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::pool::{BYTES_MAX, Bound, REPORT_PERIOD};
 use fatewire_wire::{RackId, TaskId, TenantId, Time};
@@ -32,6 +34,8 @@ pub trait Surroundings {
     fn is_alive(&self, process: Process) -> bool;
     /// What the host can spare now.
     fn spare(&self) -> Spare;
+    /// What the [`Member::shared_cgroup`] of this pager can spare now, unless it has gone.
+    fn spare_around(&self, pager: Process) -> Option<i64>;
     /// Adds one to a futex, and wakes whoever waits on it.
     fn ring(&self, bell: &AtomicU64);
 }
@@ -58,6 +62,8 @@ pub struct Member {
     pub floor_bytes: u64,
     /// Whether it is under the limit of the blade's cgroups.
     pub is_in_cgroup: bool,
+    /// A number for the outermost limited cgroup that it is in and its blade is not, or zero.
+    pub shared_cgroup: u32,
 }
 
 /// See the [crate](crate).
@@ -70,6 +76,7 @@ pub struct Arbiter {
     /// The entries that this process wrote before it replaced its program. Those that no task has by the first round are freed.
     inherited: BTreeMap<TaskId, (usize, Entry)>,
     peers: Peers,
+    shared_cgroups: SharedCgroups,
     /// When the host's memory was last read, and what the loans could then add up to.
     lendable: Option<(Time, Spare)>,
 }
@@ -97,6 +104,7 @@ impl Arbiter {
             quotas: BTreeMap::new(),
             seats: BTreeMap::new(),
             peers: Peers::default(),
+            shared_cgroups: SharedCgroups::default(),
             lendable: None,
         }
     }
@@ -174,14 +182,21 @@ impl Arbiter {
         });
         let ((floors, floors_inside), size) = (sums(|it| it.floor), self.ledger.size());
         let total = (floors + lendable.host).min(size.map_or(i64::MAX, signed));
-        let cgroup = lendable.cgroup.map(|it| Group { members: inside, limit: floors_inside + it, bound: Bound::Pool });
+        let cgroup = lendable.cgroup.map(|it| Group {
+            members: inside,
+            limit: floors_inside + it,
+            bound: Bound::Pool,
+            is_hard: false,
+        });
         self.ledger.set_total(cgroup.as_ref().map_or(total, |it| it.limit.min(total)));
         let mut groups = groups(&entries);
-        groups.extend(cgroup);
+        groups.extend(self.shared_cgroups.groups(now, &entries, host).into_iter().chain(cgroup));
         let mut awards = law::award(&claims, &groups, total);
         if size.is_none() {
             // The host's slack covers a new floor until loans have come back.
-            awards.iter_mut().zip(&claims).for_each(|(award, claim)| award.cap = award.cap.max(claim.floor));
+            for (award, claim) in awards.iter_mut().zip(&claims).filter(|(award, _)| !award.awaits_floor) {
+                award.cap = award.cap.max(claim.floor);
+            }
         }
         Plan { entries, awards, total, is_sized: size.is_some() }
     }
@@ -234,7 +249,12 @@ fn groups(entries: &[(usize, Entry)]) -> Vec<Group> {
     for (member, (_, it)) in entries.iter().enumerate() {
         for (bound, key, limit) in [(Bound::Quota, it.tenant.0, it.quota), (Bound::Capacity, it.owner.0, it.capacity)] {
             if limit > 0 {
-                let group = groups.entry((bound, it.rack, key)).or_insert(Group { members: Vec::new(), limit, bound });
+                let group = groups.entry((bound, it.rack, key)).or_insert(Group {
+                    members: Vec::new(),
+                    limit,
+                    bound,
+                    is_hard: false,
+                });
                 group.members.push(member);
             }
         }

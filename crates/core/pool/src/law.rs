@@ -47,9 +47,18 @@ impl Claim {
         bytes.min(self.limit).max(self.floor)
     }
 
+    pub fn may_borrow(&self) -> bool {
+        self.limit.max(self.cap) > self.floor
+    }
+
     /// The cap below which it is never cut.
-    fn base(&self) -> i64 {
+    pub fn base(&self) -> i64 {
         self.within_limit(self.least)
+    }
+
+    /// What would still count for it if its whole loan were asked back.
+    pub fn kept(&self) -> i64 {
+        (self.held - self.owed(self.base())).max(self.base())
     }
 
     /// The cap under which it would evict nothing for now.
@@ -79,6 +88,8 @@ pub struct Award {
     pub share: i64,
     /// Whether it wants more, and nothing is on its way.
     pub is_outbid: bool,
+    /// Whether a [hard](Group::is_hard) group has no room for its floor yet.
+    pub awaits_floor: bool,
 }
 
 /// Tasks that have a limit of their own within the pool, by their places among the claims.
@@ -86,6 +97,8 @@ pub struct Group {
     pub members: Vec<usize>,
     pub limit: i64,
     pub bound: Bound,
+    /// Whether the limit may not be passed even for the moment in which loans make way for a new floor.
+    pub is_hard: bool,
 }
 
 /// Shares `total` among `claims`. Each of the `groups` is first shared as a pool of its own, which limits its members.
@@ -93,19 +106,20 @@ pub fn award(claims: &[Claim], groups: &[Group], total: i64) -> Vec<Award> {
     let first = |it: &Claim| {
         let is_at_limit = it.is_busy && it.wanted > it.limit.max(it.floor);
         let bound = if is_at_limit { Bound::Own } else { Bound::Nothing };
-        Award { cap: it.cap, reach: i64::MAX, bound, share: i64::MAX, is_outbid: false }
+        Award { cap: it.cap, reach: i64::MAX, bound, share: i64::MAX, is_outbid: false, awaits_floor: false }
     };
     let (mut claims, mut awards) = (claims.to_vec(), Vec::from_iter(claims.iter().map(first)));
     let limits = Vec::from_iter(claims.iter().map(|it| it.limit));
-    let whole = Group { members: (0..claims.len()).collect(), limit: total, bound: Bound::Pool };
-    for Group { members, limit, bound } in groups.iter().chain([&whole]) {
+    let whole = Group { members: (0..claims.len()).collect(), limit: total, bound: Bound::Pool, is_hard: false };
+    for Group { members, limit, bound, is_hard } in groups.iter().chain([&whole]) {
         let own = Vec::from_iter(members.iter().map(|place| claims[*place]));
         let spare = (limit - own.iter().map(|it| it.used.max(it.floor)).sum::<i64>()).max(0);
         let entitled = |place: &usize| Claim { limit: limits[*place].min(awards[*place].share), ..claims[*place] };
         let shares = shares(&Vec::from_iter(members.iter().map(entitled)), *limit);
         let market = trade(&own, &shares, *limit, spare);
         for (member, &place) in members.iter().enumerate() {
-            let (claim, award, cap) = (&mut claims[place], &mut awards[place], market.caps[member]);
+            let (claim, award) = (&mut claims[place], &mut awards[place]);
+            let cap = if award.awaits_floor { award.cap } else { market.caps[member] };
             let is_short = claim.is_busy && cap < claim.want();
             *award = Award {
                 cap,
@@ -113,6 +127,7 @@ pub fn award(claims: &[Claim], groups: &[Group], total: i64) -> Vec<Award> {
                 bound: if is_short { *bound } else { award.bound },
                 share: award.share.min(shares[member]),
                 is_outbid: award.is_outbid || (is_short && market.awaited[member] == 0),
+                awaits_floor: award.awaits_floor || (*is_hard && cap < claim.floor),
             };
             claim.limit = cap;
         }

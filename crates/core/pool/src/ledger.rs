@@ -50,10 +50,26 @@ pub(crate) struct Entry {
     pub rack: u16,
     /// See [`crate::Member::is_in_cgroup`].
     pub is_in_cgroup: bool,
+    /// See [`crate::Member::shared_cgroup`].
+    pub shared_cgroup: u32,
     /// See [`fatewire_wire::pool::Demand::expected`], and whether it has yet to start.
     pub expected: i64,
     pub is_queued: bool,
     pub claim: Claim,
+}
+
+impl Entry {
+    /// The fields that take a word each, in the ledger's order.
+    fn sizes(&mut self) -> [&mut i64; 9] {
+        let Claim { floor, limit, least, used, wanted, cap, .. } = &mut self.claim;
+        [&mut self.quota, &mut self.capacity, &mut self.expected, floor, limit, least, used, wanted, cap]
+    }
+
+    /// Those that take a bit each.
+    fn flags(&mut self) -> [&mut bool; 5] {
+        let Claim { is_busy, is_in_need, is_stuck, .. } = &mut self.claim;
+        [is_busy, is_in_need, is_stuck, &mut self.is_in_cgroup, &mut self.is_queued]
+    }
 }
 
 /// A handle to a host's ledger.
@@ -151,30 +167,16 @@ impl Ledger {
     }
 
     /// Writes one of the caller's entries.
-    pub(crate) fn write(&self, place: usize, entry: &Entry) {
-        let Entry {
-            owner: _,
-            bell,
-            task,
-            pager,
-            tenant,
-            quota,
-            capacity,
-            rack,
-            is_in_cgroup,
-            expected,
-            is_queued,
-            claim,
-        } = *entry;
-        let Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck } = claim;
-        let flags = u64::from(is_busy) | u64::from(is_in_need) << 1 | u64::from(is_stuck) << 2;
-        let flags = flags | u64::from(is_in_cgroup) << 3 | u64::from(is_queued) << 4 | u64::from(rack) << 16;
-        let sizes = [quota, capacity, expected, floor, limit, least, used, wanted, cap].map(i64::cast_unsigned);
-        let others = [bell as u64, task.0, pager.0, tenant.0, u64::from(gain) << 32 | u64::from(loss), flags];
+    pub(crate) fn write(&self, place: usize, mut entry: Entry) {
+        let flags = entry.flags().into_iter().rev().fold(0, |flags, flag| flags << 1 | u64::from(*flag));
+        let flags = flags | u64::from(entry.rack) << 16 | u64::from(entry.shared_cgroup) << 32;
+        let bids = u64::from(entry.claim.gain) << 32 | u64::from(entry.claim.loss);
+        let others = [entry.bell as u64, entry.task.0, entry.pager.0, entry.tenant.0, bids, flags];
+        let sizes = entry.sizes().map(|size| size.cast_unsigned());
         for (word, value) in self.entry_words(place)[FIELDS..].iter().zip(sizes.into_iter().chain(others)) {
             word.store(value, Relaxed);
         }
-        self.set_held(place, held);
+        self.set_held(place, entry.claim.held);
     }
 
     pub(crate) fn set_held(&self, place: usize, bytes: i64) {
@@ -195,29 +197,25 @@ impl Ledger {
             let held = words[HELD].load(SeqCst).cast_signed();
             let [sizes @ .., bell, task, pager, tenant, bids, flags]: [u64; ENTRY_WORDS - FIELDS] =
                 std::array::from_fn(|index| words[FIELDS + index].load(Relaxed));
-            let [quota, capacity, expected, floor, limit, least, used, wanted, cap] = sizes.map(u64::cast_signed);
-            let (gain, loss, rack) = ((bids >> 32) as u32, bids as u32, (flags >> 16) as u16);
-            let [is_busy, is_in_need, is_stuck, is_in_cgroup, is_queued] = [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
-            let claim =
-                Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck };
-            let (bell, task, pager, tenant) = (bell as usize, TaskId(task), Process(pager), TenantId(tenant));
-            Some((
-                place,
-                Entry {
-                    owner,
-                    bell,
-                    task,
-                    pager,
-                    tenant,
-                    quota,
-                    capacity,
-                    rack,
-                    is_in_cgroup,
-                    expected,
-                    is_queued,
-                    claim,
-                },
-            ))
+            let mut entry = Entry {
+                owner,
+                bell: bell as usize,
+                task: TaskId(task),
+                pager: Process(pager),
+                tenant: TenantId(tenant),
+                rack: (flags >> 16) as u16,
+                shared_cgroup: (flags >> 32) as u32,
+                claim: Claim { held, gain: (bids >> 32) as u32, loss: bids as u32, ..Claim::default() },
+                ..Entry::default()
+            };
+            entry.sizes().into_iter().zip(sizes).for_each(|(size, word)| *size = word.cast_signed());
+            entry.flags().into_iter().enumerate().for_each(|(bit, flag)| *flag = flags >> bit & 1 != 0);
+            Some((place, entry))
         })
+    }
+
+    /// Whether a task in this [shared cgroup](crate::Member::shared_cgroup) may have a loan.
+    pub fn has_borrower_in(&self, cgroup: u32) -> bool {
+        cgroup != 0 && self.entries().any(|(_, it)| it.shared_cgroup == cgroup && it.claim.may_borrow())
     }
 }

@@ -59,6 +59,9 @@ impl<H: Host> Processor<H> {
         if let Some(shutdown) = &mut self.shutdown {
             shutdown.on_client_gone(client);
         }
+        if let Some(request) = self.proposals.admission_of(client) {
+            self.uplink.insist(request, false);
+        }
         let Some(id) = self.clients.remove(client) else { return };
         self.task(id).client = None;
         self.seat(id);
@@ -75,7 +78,8 @@ impl<H: Host> Processor<H> {
     fn on_call(&mut self, now: Time, client: ClientId, id: Option<TaskId>, call: Call) -> Result<(), Refusal> {
         let id = match (id, &call) {
             (None, Call::Open { credential, task, service, .. }) => {
-                let processor = self.check_first_call(client, &task.tenant, credential, service.is_none())?;
+                let is_task = service.is_none() && !self.services.may_be_for_heir(task, None, &self.tasks);
+                let processor = self.check_first_call(client, &task.tenant, credential, is_task)?;
                 return self.open(now, client, processor, task, *service);
             }
             (None, _) => return Err(Refusal::Invalid("open a task first".into())),
@@ -205,6 +209,10 @@ impl<H: Host> Processor<H> {
             None => Command::AddTask { processor, task: task.clone() },
         };
         let request = self.uplink.propose(now, command);
+        if self.services.may_be_for_heir(&task, service, &self.tasks) {
+            self.uplink.insist(request, true);
+            self.host.send(client, FromProcessor::Insisting);
+        }
         self.unclaimed_rows.admission_opened(request.serial);
         self.proposals.insert(request, Proposal::Admit(Box::new(Admitting { client, task, service })));
         Ok(())
@@ -226,6 +234,7 @@ impl<H: Host> Processor<H> {
         let (ticket, timing) = (self.host.ticket(id), self.timing);
         let welcome = Welcome { admission: admission.clone(), rack: self.rack, ticket, timing, clock: now };
         let welcome = Answer::Welcome(Box::new(welcome));
+        self.volumes.drop_ended(|| self.host.can_keep_file());
         let new_control_page = |()| self.host.new_control_page(client, &admission.maps).map_err(Refusal::Fenced);
         let control_page = match check_size(&welcome).and_then(new_control_page) {
             Ok(control_page) => control_page,
@@ -299,6 +308,7 @@ impl<H: Host> Processor<H> {
             }
             (Ok(Reply::Attached(attachment)), None) => {
                 task.attach(&attachment);
+                self.volumes.drop_ended(|| !attachment.durable || self.host.can_keep_file());
                 if attachment.durable
                     && self.volumes.has_room(&task.tenant)
                     && let Some(client) = task.client

@@ -85,6 +85,11 @@ pub trait Host {
     /// Creates watermarks for a volume of `extents` extents. The client gets them with its next answer.
     fn new_watermarks(&mut self, client: ClientId, extents: usize) -> Result<Watermarks, String>;
 
+    /// Whether one more control page or file of watermarks could be handed over.
+    fn can_keep_file(&self) -> bool {
+        true
+    }
+
     /// The credential with which the task's ports authenticate to the switch.
     fn ticket(&self, task: TaskId) -> Vec<u8>;
 

@@ -59,6 +59,11 @@ impl Proposals {
         self.0.values().filter(is_tenants).count()
     }
 
+    /// The client's unanswered admission.
+    pub fn admission_of(&self, client: ClientId) -> Option<RequestId> {
+        self.0.iter().find_map(|(id, it)| matches!(it, Proposal::Admit(it) if it.client == client).then_some(*id))
+    }
+
     /// The clients whose services the controller may have added.
     pub fn detaching(&self) -> impl Iterator<Item = ClientId> {
         self.0.values().filter_map(|it| if let Proposal::Detach(client, _) = it { Some(*client) } else { None })

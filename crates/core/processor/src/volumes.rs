@@ -13,6 +13,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// volume. The oldest is dropped first.
 const ENDED_MAX: usize = 256;
 
+/// How many of those a tenant keeps even when their files are needed for running tasks.
+const ENDED_MIN: usize = 8;
+
 /// The limit on mappings with watermarks, since each may take one of the 65,530 memory areas that a process may have. A
 /// tenant gets no more once it has as many as remain free.
 const MAPPINGS_MAX: usize = 32_768;
@@ -26,6 +29,14 @@ struct Tenant {
     /// Each mapping's groups, in the order of its watermarks.
     mappings: BTreeMap<MapId, (Vec<GroupId>, Watermarks)>,
     ended: VecDeque<MapId>,
+}
+
+impl Tenant {
+    fn keep_last_ended(&mut self, count: usize) {
+        for oldest in self.ended.drain(..self.ended.len().saturating_sub(count)) {
+            self.mappings.remove(&oldest);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -90,12 +101,20 @@ impl Volumes {
     }
 
     pub fn end(&mut self, tenant: &str, mapping: MapId) {
-        let Some(Tenant { mappings, ended }) = self.0.get_mut(tenant) else { return };
-        if mappings.contains_key(&mapping) {
-            ended.push_back(mapping);
+        let Some(tenant) = self.0.get_mut(tenant) else { return };
+        if tenant.mappings.contains_key(&mapping) {
+            tenant.ended.push_back(mapping);
         }
-        for oldest in ended.drain(..ended.len().saturating_sub(ENDED_MAX)) {
-            mappings.remove(&oldest);
+        tenant.keep_last_ended(ENDED_MAX);
+    }
+
+    /// Drops ended mappings until `is_enough`, each time the oldest of the tenant that has most.
+    pub fn drop_ended(&mut self, is_enough: impl Fn() -> bool) {
+        while !is_enough()
+            && let Some(tenant) = self.0.values_mut().max_by_key(|tenant| tenant.ended.len())
+            && tenant.ended.len() > ENDED_MIN
+        {
+            tenant.keep_last_ended(tenant.ended.len() - 1);
         }
     }
 
@@ -147,6 +166,24 @@ mod tests {
         let mut reported: Vec<_> = volumes.report(&[GROUP].into()).iter().map(|it| it.mapping.0).collect();
         reported.sort_unstable();
         assert_eq!((reported.len(), &reported[..2]), (ENDED_MAX + 1, &[0, 2][..]));
+    }
+
+    #[test]
+    fn room_is_made_from_the_oldest_ended_mappings_of_the_busiest_tenant() {
+        let mut volumes = Volumes::default();
+        map(&mut volumes, "busy", 0);
+        for id in 1..=50 {
+            let tenant = if id <= 10 { "quiet" } else { "busy" };
+            map(&mut volumes, tenant, id);
+            volumes.end(tenant, MapId(id as u64));
+        }
+        let kept =
+            |volumes: &Volumes| BTreeSet::from_iter(volumes.report(&[GROUP].into()).iter().map(|it| it.mapping.0));
+        let asked = std::cell::Cell::new(0);
+        volumes.drop_ended(|| asked.replace(asked.get() + 1) == 5);
+        assert_eq!(kept(&volumes), (0..=10).chain(16..=50).collect());
+        volumes.drop_ended(|| false);
+        assert_eq!(kept(&volumes), [0].into_iter().chain(3..=10).chain(43..=50).collect());
     }
 
     #[test]

@@ -152,7 +152,7 @@ pub struct Tables {
     pub(crate) admitted: Box<[AtomicU64]>,
     pub(crate) held_tasks: Bits,
     pub(crate) fenced_tasks: Bits,
-    /// The regions that will be lost or tainted if the pending declaration commits.
+    /// The regions that will be lost or tainted if the pending declaration commits, or a group's doubt of its copies.
     pub(crate) held_regions: Bits,
     /// Regions with a copy on a blade that is about to be declared dead.
     pub(crate) hurt_regions: Bits,

@@ -97,6 +97,8 @@ struct PendingCommand {
     sent_to: Option<usize>,
     /// The refusal to report at the deadline, if any replica has given one.
     refusal: Option<Refusal>,
+    /// See [`Uplink::insist`].
+    insists: bool,
 }
 
 /// A part's links to the controller.
@@ -209,9 +211,16 @@ impl Uplink {
     pub fn propose_before(&mut self, now: Time, expiry: Time, command: Command) -> RequestId {
         let id = self.next_id();
         let deadline = expiry.min(now + self.timing.command_deadline());
-        self.pending.insert(id, PendingCommand { command, deadline, send_at: now, sent_to: None, refusal: None });
+        let pending = PendingCommand { command, deadline, send_at: now, sent_to: None, refusal: None, insists: false };
+        self.pending.insert(id, pending);
         self.pending_due = now;
         id
+    }
+
+    /// Sets whether a command gets a new deadline each time that one passes for lack of a majority. It keeps its id, so it
+    /// still takes effect only once.
+    pub fn insist(&mut self, id: RequestId, insists: bool) {
+        self.pending.entry(id).and_modify(|pending| pending.insists = insists);
     }
 
     fn next_id(&mut self) -> RequestId {
@@ -550,6 +559,11 @@ impl Uplink {
     }
 
     fn send_pending<M>(&mut self, now: Time, io: &mut impl Io<M>) {
+        for pending in self.pending.values_mut().filter(|it| it.insists && it.deadline <= now) {
+            if !matches!(pending.refusal, Some(Refusal::Busy(_))) {
+                (pending.deadline, pending.send_at) = (now + self.timing.command_deadline(), now);
+            }
+        }
         let overdue: Vec<_> = self.pending.extract_if(.., |_, pending| pending.deadline <= now).collect();
         for (id, pending) in overdue {
             self.finish(now, id, Err(pending.refusal.unwrap_or_else(|| self.unanswered(now))), io);

@@ -51,6 +51,12 @@ fn origin_of(id: u32) -> String {
     format!("backup-{id:08x}.")
 }
 
+/// Whether a volume's origin is a restore, and so names no volume.
+pub fn is_restore(origin: &str) -> bool {
+    let id = origin.split(['-', '.']).nth(1).and_then(|it| u32::from_str_radix(it, 16).ok());
+    id.is_some_and(|id| origin.starts_with(&origin_of(id)))
+}
+
 fn show_time(unix_seconds: u64) -> String {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds)).to_string()
 }
@@ -60,4 +66,15 @@ fn clear(session: &mut Session, rack: RackId, wanted: impl Fn(&str) -> bool) -> 
     let volumes = session.current(rack, false)?.volumes.into_iter();
     let mut leftovers = volumes.filter(|it| it.tenant == TENANT && wanted(&it.name));
     leftovers.try_for_each(|it| session.commit(rack, Command::Delete { name: working(it.name), durable: true }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_restores_origin_is_taken_for_one() {
+        assert!(is_restore(&format!("{}0badcafe", origin_of(7))));
+        assert!(!["data", "backup-2026", "backup-1.db", "nightly-00000007.db"].into_iter().any(is_restore));
+    }
 }

@@ -151,7 +151,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         details.lines().skip(1).for_each(complain);
         bail!(
             "the volumes are restored, and some tasks have not started; repeat the command to try only those again, or to \
-             restore a volume that you have deleted"
+             restore a volume that you have deleted; add --no-start to give those tasks up"
         );
     }
     let report = serde_json::json!({

@@ -1,13 +1,13 @@
-//! The demo's last act, in which a warm Redis leaves a drained processor blade under load.
+//! The demo's last act, in which a warm Redis leaves a drained processor blade.
 
 use super::{Demo, TaskSpec, task};
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use fatewire_checkpoint::Criu;
+use fatewire_control_state::status::TaskHealth;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 const REDIS: TaskSpec = TaskSpec { name: "redis", class: "movable", group: None, description: "" };
 const CLASS: &str = "[class.movable]\nrestart = true\nmovable = true\n";
@@ -35,7 +35,7 @@ impl Client {
 }
 
 impl Demo<'_> {
-    /// Returns whether this host has what it takes. The memory blades in `killed` are started again.
+    /// Returns whether Redis has moved. The memory blades in `killed` are started again.
     pub(super) fn drain_a_cache(&self, killed: &[String]) -> anyhow::Result<bool> {
         let has_redis = || Command::new("redis-server").arg("--version").output().is_ok();
         if !rustix::process::geteuid().is_root() || Criu::of_this_process().check().is_err() || !has_redis() {
@@ -55,26 +55,19 @@ impl Demo<'_> {
         (0..KEYS).try_for_each(|key| client.ask(&format!("set {key} {}", value(key))).map(drop))?;
         let blade = self.wait("Redis is not listed", |status| Some(task(status, REDIS).ok()?.processor.clone()))?;
 
-        self.say(&format!("\n7. It holds {KEYS} values. Drain {blade} while a client reads them."))?;
-        let (reads, longest) = std::thread::scope(|scope| {
-            let drain = scope.spawn(|| self.show(&["drain", &blade]));
-            let (mut reads, mut longest, mut left) = (0, Duration::ZERO, KEYS);
-            while left > 0 {
-                let (began, key) = (Instant::now(), reads % KEYS);
-                let found = self.until("Redis does not answer", || {
-                    let answer = client.ask(&format!("get {key}")).ok();
-                    if let (None, Ok(new)) = (&answer, Client::connect(&socket)) {
-                        client = new;
-                    }
-                    Ok(answer)
-                })?;
-                ensure!(found == value(key), "Redis has lost the value of {key}");
-                (reads, longest, left) =
-                    (reads + 1, longest.max(began.elapsed()), left - usize::from(drain.is_finished()));
-            }
-            drain.join().ok().context("the drain has panicked")?.map(|()| (reads, longest))
+        // A move is refused while another process has a Unix connection to the program.
+        drop(client);
+        self.say(&format!("\n7. It holds {KEYS} values. Drain {blade}, on which it runs."))?;
+        self.show(&["drain", &blade])?;
+        let home = self.wait("Redis is not listed", |status| {
+            let mut running = status.tasks.iter().filter(|it| it.state == TaskHealth::Running);
+            running.find(|it| it.name == REDIS.name).map(|it| it.processor.clone())
         })?;
-        self.say(&format!("   All {reads} reads were right, and the longest took {longest:.0?}."))?;
-        Ok(true)
+        let mut client = self.until("Redis does not answer", || Ok(Client::connect(&socket).ok()))?;
+        for key in 0..KEYS {
+            ensure!(client.ask(&format!("get {key}"))? == value(key), "Redis has lost the value of {key}");
+        }
+        self.say(&format!("   It runs on {home}, and all {KEYS} values are right."))?;
+        Ok(home != blade)
     }
 }

@@ -306,7 +306,10 @@ pub fn region_table(noun: &str, regions: Vec<&RegionStatus>) -> String {
         let aside = (!region.set_aside.is_empty())
             .then(|| format!("a copy is set aside on {}", region.set_aside.join(" and ")));
         let noun = if region.read_only { "snapshot" } else { "clone" };
-        let origin = region.origin.as_ref().map(|source| format!("a {noun} of {source}"));
+        let origin = region.origin.as_ref().map(|source| match crate::backup::is_restore(source) {
+            true => "restored from a backup".into(),
+            false => format!("a {noun} of {source}"),
+        });
         [
             name,
             tenant,

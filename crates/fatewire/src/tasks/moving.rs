@@ -6,10 +6,12 @@ use crate::cli::Global;
 use crate::operate::{Session, parts};
 use anyhow::{Context, anyhow, bail};
 use fatewire_control_state::query::{self, Query, ServiceStatus};
+use fatewire_control_state::status::{PartHealth, PartStatus};
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::service::Turn;
+use fatewire_wire::view::PartKind;
 use std::time::Duration;
 
 /// Move a running service to another processor blade, with its memory
@@ -97,6 +99,10 @@ pub fn carry(
         outcome = match (now.attempt - attempt, &now.processor) {
             (0, _) if now.is_leaving => return Ok(Some(format!("{name} is being written out"))),
             (0, _) => Some(Err(anyhow!("{name} of {tenant} runs on, because {}", now.why_stayed.unwrap_or_default()))),
+            (_, None) if has_no_processor(session, rack) => bail!(
+                "{name} of {tenant} has stopped in its move, and every processor blade is dead; it starts again once one is \
+                 back, and `fatewire events` says whether its memory is lost"
+            ),
             (_, None) => return Ok(Some(format!("{name} waits for a processor blade"))),
             (_, Some(processor)) => match pause_of(session, rack, &now, processor) {
                 Ok(Some(pause)) => Some(Ok(Moved { processor: processor.clone(), pause })),
@@ -107,6 +113,11 @@ pub fn carry(
         Ok(None)
     })?;
     Ok(outcome.expect("the wait ends with one"))
+}
+
+fn has_no_processor(session: &mut Session, rack: RackId) -> bool {
+    let is_live = |it: &PartStatus| it.kind == PartKind::Processor && it.state != PartHealth::Dead;
+    session.current(rack, false).is_ok_and(|status| !status.parts.iter().any(is_live))
 }
 
 /// The pause of a service that has continued on `processor`, or `None` if it has started afresh. It fails until either is so.

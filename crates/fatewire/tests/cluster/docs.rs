@@ -12,7 +12,8 @@ fn root() -> PathBuf {
 }
 
 fn pages() -> Vec<PathBuf> {
-    let files = root().join("docs").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let entries = ["docs", "docs/contributing"].into_iter().flat_map(|folder| root().join(folder).read_dir().unwrap());
+    let files = entries.map(|entry| entry.unwrap().path());
     let pages = files.filter(|file| file.extension().is_some_and(|ending| ending == "md"));
     pages.chain(["README.md", "CHANGELOG.md"].map(|name| root().join(name))).collect()
 }

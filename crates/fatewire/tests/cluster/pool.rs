@@ -1,6 +1,6 @@
 //! A host's pool of local memory, on real processes. The law and the arbiters' races are tested in `fatewire-pool`.
 
-use crate::harness::{Background, Cluster, FATEWIRE, wait_until};
+use crate::harness::{Background, Cluster, FATEWIRE, NOTICE_WITHIN, wait_until};
 use crate::page::{look_at, request};
 use crate::tenant::{SMALL, build};
 use serde_json::Value;
@@ -90,6 +90,16 @@ fn a_pool_keeps_its_size_and_its_grants_through_restarts_and_is_resized_while_ta
     cluster.ok(&["resize", "batch", "--local", "16MiB"]);
     wait_until("the loan to end", || figure(&cluster, "held_bytes") == 16 * MIB);
     assert_eq!(borrower.finish().ok(), "filled\nright\n");
+}
+
+// timing: it times notices
+#[test]
+fn chaos_in_a_short_pool_gets_no_wrong_answer_and_never_passes_the_total() {
+    let chaos = ["chaos", "--only-pool", "--seed", "1", "--seconds", "12", "--notice-within", NOTICE_WITHIN];
+    let report: Value = Cluster::unstarted("unused").json(&chaos);
+    let [size, peak] = ["size_bytes", "peak_bytes"].map(|it| report["pool"][it].as_u64().unwrap());
+    assert!(report["broken"] == 0 && report["promises"][7]["verdict"] == "kept", "{report}");
+    assert!((size / 2..=size).contains(&peak), "{report}");
 }
 
 #[test]

@@ -1,9 +1,10 @@
-//! A cluster folder that an earlier release made opens whole. `tests/released/make` says what the folders hold.
+//! A cluster folder or a backup that an earlier release made opens whole. `tests/released/make` says what they hold.
 
 use crate::harness::{Cluster, output, wait_for, wait_until};
 use fatewire_client::{Options, Task};
 use fatewire_control_state::status::{RegionHealth, TaskHealth};
 use serde_json::Value;
+use std::path::Path;
 use std::process::Command;
 
 /// The first tenant's things are in a snapshot, and the second's in log entries after it. Each has a number, which is
@@ -31,7 +32,7 @@ fn check_service(cluster: &Cluster, release: &str, tenant: &str, starts: usize) 
     }
     let logs = || cluster.ok(&["logs", "service", "--tenant", tenant]);
     let lines = || logs().lines().filter(|line| *line == tenant).count();
-    if release == "protocol-1" {
+    if ["protocol-1", "protocol-2"].contains(&release) {
         wait_until("the refusal", || logs().contains("`fatewire stop service`, and detach it again"));
         return assert_eq!(lines(), 1);
     }
@@ -42,9 +43,10 @@ fn check_service(cluster: &Cluster, release: &str, tenant: &str, starts: usize) 
     });
 }
 
-fn check(cluster: &Cluster, release: &str, starts: usize) {
-    let status = cluster.wait_for("both volumes to be healthy", |status| {
-        (status.volumes.iter().filter(|it| it.state == RegionHealth::Healthy).count() == 2).then_some(status)
+/// Checks what a backup has too.
+fn check_tenants(cluster: &Cluster, release: &str, starts: usize) {
+    cluster.wait_for("both volumes to be healthy", |status| {
+        (status.volumes.iter().filter(|it| it.state == RegionHealth::Healthy).count() == 2).then_some(())
     });
     let (rules, tenants): (Value, Value) = (cluster.json(&["fate", "rules"]), cluster.json(&["tenant", "list"]));
     for (tenant, number) in TENANTS {
@@ -54,6 +56,13 @@ fn check(cluster: &Cluster, release: &str, starts: usize) {
         assert_eq!([&class["restart"], &class["grace"]], ["true", &format!("{number}s")], "{rules}");
         let row = tenants.as_array().unwrap().iter().find(|row| row["name"] == tenant).unwrap();
         assert_eq!(row["quota"]["tasks"], number, "{tenants}");
+    }
+}
+
+fn check(cluster: &Cluster, release: &str, starts: usize) {
+    check_tenants(cluster, release, starts);
+    let status = cluster.status();
+    for (tenant, number) in TENANTS {
         let brief = status.tasks.iter().find(|task| task.tenant == tenant && task.name == "brief").unwrap();
         assert_eq!(brief.exit_status, Some(number.into()));
     }
@@ -72,8 +81,29 @@ fn a_folder_of_protocol_1_opens_whole_after_a_clean_stop_and_after_a_kill() {
 }
 
 #[test]
+fn a_folder_of_protocol_2_opens_whole_after_a_clean_stop_and_after_a_kill() {
+    open_folders_of("protocol-2");
+}
+
+#[test]
 fn a_folder_of_protocol_3_opens_whole_after_a_clean_stop_and_after_a_kill() {
     open_folders_of("protocol-3");
+}
+
+#[test]
+fn a_folder_of_protocol_4_opens_whole_after_a_clean_stop_and_after_a_kill() {
+    open_folders_of("protocol-4");
+}
+
+#[test]
+fn backups_of_protocols_4_and_5_restore_whole_into_a_new_cluster() {
+    for release in ["protocol-4", "protocol-5"] {
+        let cluster = Cluster::up();
+        let folder = cluster.scratch("saved");
+        unpack(release, "backup", &folder);
+        cluster.ok(&["restore", folder.to_str().unwrap()]);
+        check_tenants(&cluster, release, 1);
+    }
 }
 
 /// Both are in one test, because two copies of one folder refuse to run at once.
@@ -137,11 +167,15 @@ fn volumes_of_protocol_3_that_were_degraded_or_being_written_open_whole() {
     }
 }
 
+fn unpack(release: &str, name: &str, into: &Path) {
+    let archive = format!("{}/tests/released/{release}/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    std::fs::create_dir(into).unwrap();
+    output(Command::new("tar").args(["-x", "--no-same-owner", "-f", &archive, "-C"]).arg(into)).ok();
+}
+
 fn start(release: &str, folder: &str) -> Cluster {
     let cluster = Cluster::unstarted("cluster");
-    let archive = format!("{}/tests/released/{release}/{folder}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-    std::fs::create_dir(cluster.dir()).unwrap();
-    output(Command::new("tar").args(["-x", "--no-same-owner", "-f", &archive, "-C"]).arg(cluster.dir())).ok();
+    unpack(release, folder, cluster.dir());
     cluster.ok(&["up", "--detach"]);
     cluster
 }

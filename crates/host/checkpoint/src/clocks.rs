@@ -1,14 +1,12 @@
 //! Advances the clocks in an image. CRIU would let them go on where they stopped, and the program's leases would last too long.
 
+use crate::criu::MAGIC_BYTES;
 use anyhow::Context;
 use prost::Message;
 use std::time::Duration;
 
 /// The name of the image's file.
 pub const FILE: &str = "timens-0.img";
-
-/// Two magic numbers come before the entry's length.
-const MAGIC_BYTES: usize = 8;
 
 #[derive(Message)]
 struct Clocks {

@@ -1,6 +1,6 @@
 //! Runs CRIU, which saves and restores all of a program's state but its remote pages.
 
-use crate::clocks;
+use crate::{clocks, files};
 use anyhow::{Context, bail, ensure};
 use fatewire_sys::thread::Tid;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount, fsopen};
@@ -19,6 +19,8 @@ pub const CRIU_VARIABLE: &str = "FATEWIRE_CRIU";
 const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 /// Every dump and restore has this option.
 pub(crate) const FOLDER_OPTION: &str = "--images-dir";
+/// A file of an image begins with two magic numbers. Its entries follow, each after its length.
+pub(crate) const MAGIC_BYTES: usize = 8;
 const LOG: &str = "log";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -103,7 +105,11 @@ impl Criu {
         let folder = Folder::new()?;
         for (name, bytes) in files {
             let pause = began.elapsed().unwrap_or_default();
-            let bytes = if name == clocks::FILE { clocks::advanced(&bytes, pause)? } else { bytes.into_vec() };
+            let bytes = match &*name {
+                clocks::FILE => clocks::advanced(&bytes, pause)?,
+                files::FILE => files::unchecked(&bytes)?,
+                _ => bytes.into_vec(),
+            };
             fs::write(folder.path().join(name), bytes)?;
         }
         let log = format!("fd[2]:pipe:[{log_pipe}]");

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod criu;
+mod files;
 mod nest;
 mod sockets;
 pub mod survey;

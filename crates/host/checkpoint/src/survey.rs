@@ -16,6 +16,7 @@ use std::io::{self, BufRead, Read};
 use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 /// The devices that are alike on every host.
 const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
@@ -26,6 +27,24 @@ const DELETED: &str = " (deleted)";
 /// The hash of a file for which only that very file will do.
 const UNHASHED: [u8; 32] = [0; 32];
 
+/// How many more times a running program is surveyed, and how far apart, before it is refused.
+const RETRIES: usize = 20;
+const RETRY_PERIOD: Duration = Duration::from_millis(25);
+
+/// Repeats the survey of a running program while that fails, since it may have a file open for just a moment.
+pub fn patiently<T>(survey: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    (0..RETRIES).fold(survey(), |outcome, _| {
+        outcome.or_else(|_| {
+            std::thread::sleep(RETRY_PERIOD);
+            survey()
+        })
+    })
+}
+
+fn boot() -> io::Result<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id")
+}
+
 fn this_host() -> io::Result<Host> {
     // The other cores would take milliseconds to describe.
     let mut lines = io::BufReader::new(fs::File::open("/proc/cpuinfo")?).lines().map_while(Result::ok);
@@ -34,7 +53,7 @@ fn this_host() -> io::Result<Host> {
         kernel: fatewire_sys::kernel::release(),
         features: flags.split_once(':').unwrap_or_default().1.split_whitespace().map(Into::into).collect(),
         release: format!("{} with protocol {}", env!("CARGO_PKG_VERSION"), fatewire_wire::PROTOCOL_VERSION),
-        boot: fs::read_to_string("/proc/sys/kernel/random/boot_id")?,
+        boot: boot()?,
         network: fs::metadata("/proc/self/ns/net")?.ino(),
     })
 }
@@ -55,7 +74,8 @@ fn record(notes: &Path) -> PathBuf {
 
 /// Surveys the process `first` and its descendants for a trial, or says why they cannot move. What lies on `volumes` goes along.
 pub fn take(first: Tid, volumes: &[PathBuf], notes: &Path) -> anyhow::Result<Survey> {
-    let survey = walk(first, volumes, None)?;
+    // The first walk reads no file, so that a lasting refusal is cheap.
+    let survey = patiently(|| walk(first, volumes, Some(&Survey::default())).and_then(|_| walk(first, volumes, None)))?;
     fs::write(record(notes), postcard::to_stdvec(&survey)?).context("cannot record its survey")?;
     Ok(survey)
 }
@@ -78,17 +98,49 @@ pub fn retake(first: Tid, volumes: &[PathBuf], notes: &Path, is_on_this_host: bo
 }
 
 fn walk(first: Tid, volumes: &[PathBuf], earlier: Option<&Survey>) -> anyhow::Result<Survey> {
+    // The paths in `/proc` have no symbolic links.
+    let volumes = &Vec::from_iter(volumes.iter().map(|it| it.canonicalize().unwrap_or_else(|_| it.clone())));
     let mut taker = Taker { survey: Survey { host: this_host()?, ..Survey::default() }, volumes, earlier };
-    let (mut queue, mut sockets) = (vec![first], BTreeSet::new());
+    let (mut queue, mut seen) = (vec![first], Seen::default());
     while let Some(id) = queue.pop() {
         queue.extend(proc::children(id, true));
-        match taker.add_process(id, &mut sockets) {
+        match taker.add_process(id, &mut seen) {
             // It has ended meanwhile.
             Err(_) if id != first && proc::is_dying(id) && !has_lost_first_thread(id) => {}
             added => added.with_context(|| format!("its process {}", proc::name(id)))?,
         }
     }
+    if let Some((_, path)) = seen.watched.iter().find(|(id, _)| !seen.processes.contains(id)) {
+        bail!("it has {path:?} open, which is not of one of its own processes");
+    }
     Ok(taker.survey)
+}
+
+/// What a walk has met. The ids are those within the nest.
+#[derive(Default)]
+struct Seen {
+    sockets: BTreeSet<u64>,
+    processes: BTreeSet<i32>,
+    /// The open files in `/proc` that belong to a live process, each with its id.
+    watched: Vec<(i32, PathBuf)>,
+}
+
+impl Seen {
+    /// Adds a file that the process with these `links` has open, if that is in some process's folder of `/proc`.
+    fn add_watched(&mut self, links: &Path, path: &Path) -> anyhow::Result<()> {
+        // Those under `net` show as deleted though they are there.
+        let text = path.to_string_lossy();
+        let path = Path::new(text.trim_end_matches(DELETED));
+        let Ok(rest) = path.strip_prefix("/proc") else { return Ok(()) };
+        let Some(id) = rest.iter().next().and_then(|it| it.to_str()?.parse::<i32>().ok()) else { return Ok(()) };
+        let exists = |it: &Path| links.join("root/proc").join(it).symlink_metadata().is_ok();
+        // CRIU makes up a process that has ended, but no thread or descriptor.
+        if exists(id.to_string().as_ref()) {
+            ensure!(exists(rest), "it has {path:?} open, which is no longer there");
+            self.watched.push((id, path.into()));
+        }
+        Ok(())
+    }
 }
 
 /// Whether a process lives on without its first thread, which CRIU cannot save.
@@ -104,9 +156,10 @@ struct Taker<'a> {
 }
 
 impl Taker<'_> {
-    fn add_process(&mut self, id: Tid, sockets: &mut BTreeSet<u64>) -> anyhow::Result<()> {
+    fn add_process(&mut self, id: Tid, seen: &mut Seen) -> anyhow::Result<()> {
         let (process, links) = (Process::new(id.0)?, PathBuf::from(format!("/proc/{}", id.0)));
         let status = process.status()?;
+        seen.processes.extend(status.nspid.as_deref().and_then(<[_]>::last));
         ensure!([status.ruid, status.euid, status.suid] == [0; 3], "it does not run as root");
         ensure!(!has_lost_first_thread(id), "its first thread has ended");
         if status.state.starts_with('Z') {
@@ -129,6 +182,7 @@ impl Taker<'_> {
             match descriptor.target {
                 FDTarget::Path(path) => {
                     self.add(&links.join(format!("fd/{}", descriptor.fd)), false)?;
+                    seen.add_watched(&links, &path)?;
                     // Another program could have it between the two attempts.
                     let is_locked =
                         proc::read(id, &format!("fdinfo/{}", descriptor.fd)).is_ok_and(|it| it.contains("\nlock:"));
@@ -137,7 +191,7 @@ impl Taker<'_> {
                         "it holds a lock on {path:?}, which is not on a `--volume`"
                     );
                 }
-                FDTarget::Socket(inode) if sockets.insert(inode) => self.add_socket(id, descriptor.fd),
+                FDTarget::Socket(inode) if seen.sockets.insert(inode) => self.add_socket(id, descriptor.fd),
                 FDTarget::AnonInode(kind) if kind == "[io_uring]" => bail!("it has an io_uring"),
                 FDTarget::AnonInode(kind) if kind.contains("notify") => {
                     bail!("it watches files with inotify or fanotify")
@@ -205,40 +259,31 @@ impl Taker<'_> {
     }
 }
 
-/// The [`File::id`] and [`File::stamp`] of a file.
+/// The [`File::id`] and [`File::stamp`] of a file. Its birth is mixed into the inode's number, since the next file gets that number
+/// if this one is deleted once the source is gone.
 fn identify(metadata: &fs::Metadata) -> ((u64, u64), (u64, i64, i64)) {
-    ((metadata.dev(), metadata.ino()), (metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
+    let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    let inode = metadata.ino() ^ born.as_secs() ^ (u64::from(born.subsec_nanos()) << 32);
+    ((metadata.dev(), inode), (metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
+}
+
+/// What is at the path of each folder now. Within one host, no other will do.
+pub fn identify_folders(survey: &Survey) -> Vec<Option<(u64, u64)>> {
+    let stored = survey.folders.iter().filter(|it| !Path::new(it).starts_with("/sys"));
+    stored.map(|it| fs::metadata(it).ok().map(|it| identify(&it).0)).collect()
 }
 
 /// Fails unless this host is like the one that was surveyed, and has the same files and addresses. The file `notes` keeps
 /// this host's hashes, so that what a trial has read is not read again in the pause. Returns whether it has the same network.
-pub fn compare(Survey { host, files, folders, addresses, names }: &Survey, notes: &Path) -> anyhow::Result<bool> {
-    let own = this_host()?;
+pub fn compare(survey: &Survey, notes: &Path) -> anyhow::Result<bool> {
+    let (own, Survey { host, addresses, names, .. }) = (this_host()?, survey);
     ensure!(own.kernel == host.kernel, "the kernel is {}, and not {}", own.kernel, host.kernel);
     ensure!(own.release == host.release, "Fatewire is {}, and not {}", own.release, host.release);
     let [here, there] = [&own, host].map(|it| BTreeSet::from_iter(&it.features));
     if let Some(feature) = here.symmetric_difference(&there).next() {
         bail!("the cores differ in features such as {feature}");
     }
-    for folder in folders {
-        fs::metadata(folder).with_context(|| format!("there is no {folder:?}"))?;
-    }
-    let known: Vec<File> = fs::read(notes).ok().and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_default();
-    let mut alike = Vec::new();
-    for file @ File { path, .. } in files {
-        let (id, stamp) = identify(&fs::metadata(path).with_context(|| format!("there is no file {path:?}"))?);
-        if (&own.boot, id) != (&host.boot, file.id) {
-            ensure!(file.hash != UNHASHED, "the program writes to {path:?}, which is another file here");
-            let here = File { id, stamp, ..file.clone() };
-            let has_hash = || known.contains(&here) || hash(path.as_ref()).is_ok_and(|it| it == file.hash);
-            ensure!(stamp.0 == file.stamp.0 && has_hash(), "the file {path:?} has other contents");
-            alike.push(here);
-        }
-    }
-    if alike != known {
-        // Without them the pause is only longer.
-        let _ = fs::write(notes, postcard::to_stdvec(&alike)?);
-    }
+    compare_files(survey, notes)?;
     // CRIU would restore a listener on an address that is not here.
     let [tcp, udp] = addresses;
     let tries = tcp.iter().map(|it| (it, TcpListener::bind(it).map(drop)));
@@ -253,6 +298,31 @@ pub fn compare(Survey { host, files, folders, addresses, names }: &Survey, notes
         }
     }
     Ok(shares_network)
+}
+
+/// The part of [`compare`] that can be repeated once CRIU has opened the files, which it does by their paths.
+pub fn compare_files(Survey { host, files, folders, .. }: &Survey, notes: &Path) -> anyhow::Result<()> {
+    for folder in folders {
+        let metadata = fs::metadata(folder).with_context(|| format!("there is no {folder:?}"))?;
+        ensure!(metadata.is_dir() || Path::new(folder).starts_with("/sys"), "{folder:?} is no folder");
+    }
+    let known: Vec<File> = fs::read(notes).ok().and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_default();
+    let (boot, mut alike) = (boot()?, Vec::new());
+    for file @ File { path, .. } in files {
+        let (id, stamp) = identify(&fs::metadata(path).with_context(|| format!("there is no file {path:?}"))?);
+        if (&boot, id) != (&host.boot, file.id) {
+            ensure!(file.hash != UNHASHED, "the program writes to {path:?}, which is another file here");
+            let here = File { id, stamp, ..file.clone() };
+            let has_hash = || known.contains(&here) || hash(path.as_ref()).is_ok_and(|it| it == file.hash);
+            ensure!(stamp.0 == file.stamp.0 && has_hash(), "the file {path:?} has other contents");
+            alike.push(here);
+        }
+    }
+    if alike != known {
+        // Without them the pause is only longer.
+        let _ = fs::write(notes, postcard::to_stdvec(&alike)?);
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -274,6 +344,22 @@ mod tests {
             fs::write(&copy, "one").and_then(|()| fs::rename(&copy, &path)).unwrap();
             assert!(compare(&taker.survey, &notes).unwrap_err().to_string().contains("another file here"));
         }
+    }
+
+    #[test]
+    fn a_file_may_grow_but_its_inodes_next_file_will_not_do() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let [path, notes] = ["table", "notes"].map(|it| folder.path().join(it));
+        fs::write(&path, "one").unwrap();
+        let (id, stamp) = identify(&fs::metadata(&path).unwrap());
+        let files = vec![File { path: path.clone().into(), id, stamp, hash: hash(&path).unwrap() }];
+        let survey = Survey { host: this_host().unwrap(), files, ..Survey::default() };
+        fs::write(&path, "one more").unwrap();
+        compare_files(&survey, &notes).unwrap();
+        // Births are dated to a tick.
+        std::thread::sleep(Duration::from_millis(30));
+        fs::remove_file(&path).and_then(|()| fs::write(&path, "two")).unwrap();
+        assert!(compare_files(&survey, &notes).unwrap_err().to_string().contains("other contents"));
     }
 
     #[test]

@@ -464,6 +464,12 @@ pub fn children(id: Tid, of_process: bool) -> Vec<Tid> {
     children
 }
 
+/// Whether the thread's process has a child, or has waited for one.
+pub fn has_had_children(id: Tid) -> bool {
+    const FAULTS_OF_CHILDREN: usize = 11;
+    stat_field(id, FAULTS_OF_CHILDREN).is_ok_and(|faults: u64| faults > 0) || !children(id, true).is_empty()
+}
+
 /// The ids of the thread's process in each pid namespace, from this process's down to its own.
 pub fn namespace_ids(id: Tid) -> Vec<u32> {
     status_ids(id, "NStgid:")

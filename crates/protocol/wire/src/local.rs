@@ -171,6 +171,8 @@ pub enum FromProcessor {
     Stopped(Vec<(String, String)>),
     /// What the switch says of a volume that the task maps.
     VolumeNews(crate::cut::VolumeNews),
+    /// The task's call will be answered only when the controller has a majority, however long that takes.
+    Insisting,
 }
 
 /// The result of a successful call.

@@ -34,7 +34,10 @@ const MAY_START: usize = 7;
 const REPORTS: usize = 8;
 const OBEYED: usize = 9;
 const DEMAND: usize = 10;
-const _: () = assert!(DEMAND + 12 <= Seat::WORDS);
+const DEMAND_WORDS: usize = 12;
+// The processor blade writes this one as it seats the task.
+const IS_BESIDE_BORROWER: usize = Seat::WORDS - 1;
+const _: () = assert!(DEMAND + DEMAND_WORDS <= IS_BESIDE_BORROWER);
 
 /// What keeps a task from having all that it asks for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -101,6 +104,14 @@ pub struct Demand {
     pub is_yielding: bool,
     /// The share of stalled time that its user accepts, or zero if none was given.
     pub stall_budget: Share,
+}
+
+impl Demand {
+    /// Its sizes, in the order of a seat's words.
+    fn sizes(&mut self) -> [&mut u64; 7] {
+        let Self { max, limit, expected, least, used, wanted, held, .. } = self;
+        [max, limit, expected, least, used, wanted, held]
+    }
 }
 
 /// A task's place in the pool, for `status`.
@@ -173,49 +184,22 @@ impl<'a> Seat<'a> {
 
     /// The last demand. Its figures are at least as new as its `obeyed`.
     pub fn demand(self) -> Demand {
-        let obeyed = self.0[OBEYED].load(SeqCst);
-        let [max, limit, least, used, wanted, held, gain, loss, is_busy, budget, is_yielding, expected] =
+        let mut demand = Demand { obeyed: self.0[OBEYED].load(SeqCst), ..Demand::default() };
+        let [sizes @ .., gain, loss, is_busy, is_yielding, budget]: [u64; DEMAND_WORDS] =
             std::array::from_fn(|index| self.0[DEMAND + index].load(SeqCst).min(BYTES_MAX));
+        demand.sizes().into_iter().zip(sizes).for_each(|(size, word)| *size = word);
         let [gain, loss] = [gain, loss].map(|bid| u32::try_from(bid).unwrap_or(u32::MAX));
         let (is_busy, is_yielding, stall_budget) = (is_busy != 0, is_yielding != 0, Share::from_ppm(budget));
-        Demand {
-            obeyed,
-            max,
-            limit,
-            expected,
-            least,
-            used,
-            wanted,
-            held,
-            gain,
-            loss,
-            is_busy,
-            is_yielding,
-            stall_budget,
-        }
+        Demand { gain, loss, is_busy, is_yielding, stall_budget, ..demand }
     }
 
     /// Publishes a demand. Returns whether the arbiter must be woken to see it.
     #[must_use]
     pub fn set_demand(self, demand: &Demand) -> bool {
-        let Demand {
-            obeyed,
-            max,
-            limit,
-            least,
-            used,
-            wanted,
-            held,
-            gain,
-            loss,
-            is_busy,
-            is_yielding,
-            stall_budget,
-            ..
-        } = *demand;
-        let sizes = [max, limit, least, used, wanted, held].into_iter();
-        let words = sizes.chain([gain.into(), loss.into(), is_busy.into(), stall_budget.ppm(), is_yielding.into()]);
-        for (word, value) in self.0[DEMAND..].iter().zip(words.chain([demand.expected])) {
+        let Demand { obeyed, gain, loss, is_busy, is_yielding, stall_budget, .. } = *demand;
+        let sizes = { *demand }.sizes().map(|size| *size);
+        let others = [gain.into(), loss.into(), is_busy.into(), is_yielding.into(), stall_budget.ppm()];
+        for (word, value) in self.0[DEMAND..].iter().zip(sizes.into_iter().chain(others)) {
             word.store(value, SeqCst);
         }
         self.0[OBEYED].store(obeyed, SeqCst);
@@ -233,7 +217,17 @@ impl<'a> Seat<'a> {
         self.0[PERIOD].store(period.map_or(0, |it| u64::try_from(it.as_nanos()).unwrap_or(u64::MAX)), SeqCst);
     }
 
-    /// Whether the pool has a set size. Only then must a task wait for the grant of its floor.
+    /// Whether the task must wait for the grant of its floor. Otherwise the host's slack covers that until loans have come back.
+    pub fn awaits_floor(self) -> bool {
+        self.is_sized() || self.0[IS_BESIDE_BORROWER].load(SeqCst) != 0
+    }
+
+    /// Records whether the task shares a limited cgroup with a borrower, and without its blade.
+    pub fn set_beside_borrower(self, is_beside: bool) {
+        self.0[IS_BESIDE_BORROWER].store(is_beside.into(), SeqCst);
+    }
+
+    /// Whether the pool has a set size.
     pub fn is_sized(self) -> bool {
         self.0[IS_SIZED].load(SeqCst) != 0
     }

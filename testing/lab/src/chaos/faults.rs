@@ -65,7 +65,14 @@ pub enum Plan {
     Host(HostFault),
     /// Some links are slow or cut.
     Links(LinkPlan),
+    /// A processor blade replaces its program, and with it its arbiter.
+    Handover,
 }
+
+const POOL_PLANS: [Plan; 5] = {
+    use {PartKind::*, Plan::*};
+    [Kill(Processor), Pause(Processor), Handover, Kill(Memory), Pause(Memory)]
+};
 
 const PLANS: [Plan; 21] = {
     use {PartKind::*, Plan::*};
@@ -113,6 +120,9 @@ struct Round<'a> {
 
 /// Returns the plans from which the rounds are drawn.
 pub fn plans(trial: &Trial, only_hosts: bool, only_links: bool) -> Vec<Plan> {
+    if trial.is_only_pool {
+        return POOL_PLANS.into();
+    }
     let (mut plans, has_hosts) = (Vec::new(), trial.hosts.len() > 1);
     if !only_hosts && !only_links {
         plans.extend(PLANS);
@@ -275,6 +285,7 @@ impl Round<'_> {
             Plan::OldFolder(kind) => self.swap_folder(kind)?,
             Plan::Host(fault) => return self.take_host(fault),
             Plan::Links(plan) => return self.impair_links(plan),
+            Plan::Handover => self.hand_over()?,
             Plan::Minority => self.take_majority()?,
             Plan::Blackout => {
                 self.trial.count("blackouts");
@@ -316,6 +327,15 @@ impl Round<'_> {
         trial.record().expect(Promise::Resumes, served.is_ok() && took < SERVICE_WITHIN, || {
             format!("after chaos {}, a new task's reads and writes ended in {served:?} after {took:?}", chosen.text)
         });
+        Ok(())
+    }
+
+    fn hand_over(&mut self) -> anyhow::Result<()> {
+        let Some(part) = self.pick(PartKind::Processor) else { return Ok(()) };
+        self.open_outage(&part.name)?;
+        subcommand::output(subcommand::fatewire(self.trial.config.folder.root()).args(["restart", &part.name]))?;
+        self.trial.say(&format!("restarted {}", part.name));
+        self.trial.count("parts restarted");
         Ok(())
     }
 

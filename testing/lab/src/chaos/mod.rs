@@ -7,6 +7,7 @@ mod library;
 mod links;
 mod nbd;
 mod notices;
+mod pool;
 mod program;
 mod test_rack;
 mod trial;
@@ -16,6 +17,7 @@ mod worker;
 use fatewire_check::record::{NEVER, Nanos, Outage, Span};
 use fatewire_check::{Finding, Limits, Promise, PromiseStatus, Verdict, judge};
 use fatewire_cluster::cli::{Global, complain};
+use fatewire_cluster::units::show_size;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
@@ -36,6 +38,7 @@ use trial::Trial;
   fatewire chaos --seed 7 --seconds 600 --json
   fatewire chaos --only-hosts
   fatewire chaos --only-links
+  fatewire chaos --only-pool
   fatewire chaos --no-faults --seconds 300      # while something else breaks the running cluster")]
 pub struct Args {
     /// Chooses the load and the order of faults [default: random]
@@ -53,6 +56,9 @@ pub struct Args {
     /// Start a scratch rack even if an empty cluster is running, and only slow and cut links
     #[arg(long, conflicts_with_all = ["no_faults", "only_hosts"])]
     only_links: bool,
+    /// Start a scratch rack even if an empty cluster is running, run only programs, in a short pool of local memory, and check its total
+    #[arg(long, conflicts_with_all = ["no_faults", "only_hosts", "only_links"])]
+    only_pool: bool,
     /// Write mostly pages that compress
     #[arg(long)]
     compressible: bool,
@@ -77,6 +83,8 @@ struct Report<'a> {
     longest_notice_ms: Option<f64>,
     /// Each notice that a running task received, slowest first. The list is empty if notices cannot be timed.
     notices: Vec<notices::Notice>,
+    /// `None` without `--only-pool`.
+    pool: Option<pool::Total>,
     /// Faults injected, and other things of note, by kind.
     counts: BTreeMap<&'static str, u64>,
 }
@@ -106,14 +114,15 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     }
     let interrupted = fatewire_cluster::catch_interrupts()?;
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let test_rack = TestRack::choose(global, args.no_faults, args.only_hosts || args.only_links)?;
+    let test_rack = TestRack::choose(global, args.no_faults, args.only_hosts || args.only_links || args.only_pool)?;
     let mut trial = Trial::new(&test_rack, seed, args.seconds)?;
-    trial.has_packable_values = args.compressible;
+    (trial.has_packable_values, trial.is_only_pool) = (args.compressible, args.only_pool);
     let trial = Arc::new(trial);
     complain(&format!("seed {seed}: {} s on the cluster in {:?}", args.seconds, test_rack.config.folder.root()));
 
     let watcher = watch::start(trial.clone())?;
-    let workers = worker::start(&trial);
+    let sampler = args.only_pool.then(|| pool::watch(trial.clone())).transpose()?;
+    let workers = worker::start(&trial)?;
     let end = Instant::now() + Duration::from_secs(args.seconds.into());
     let goes_on = || Instant::now() < end && !interrupted.load(Relaxed);
     if args.no_faults {
@@ -143,16 +152,18 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         verdict: Finding::status(finding),
         finding,
     };
+    let pool = sampler.map(|it| it.join().expect("a panic ends the process"));
     let report = Report {
         seed,
         seconds: args.seconds,
-        broken: tally.broken().len(),
+        broken: tally.broken().len() + usize::from(pool.is_some_and(|it| it.is_passed())),
         promises: tally.findings().map(line).collect(),
         operations: record.ops.len(),
         tasks: record.tasks.len(),
         declarations: record.deaths.len(),
         longest_notice_ms: timed.then(|| Duration::from_nanos(longest_notice).as_secs_f64() * 1e3),
         notices: if timed { notices::list(&record) } else { Vec::new() },
+        pool,
         counts: trial.counts(),
     };
     drop(record);
@@ -162,11 +173,16 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn summary(report: &Report<'_>) -> String {
-    let Report { seed, operations, tasks, declarations, longest_notice_ms, counts, .. } = report;
+    let Report { seed, operations, tasks, declarations, longest_notice_ms, pool, counts, .. } = report;
     let notice = longest_notice_ms.map_or("notices not timed".to_owned(), |ms| format!("longest notice {ms:.1} ms"));
     let counts: Vec<_> = counts.iter().map(|(what, count)| format!("{count:>7}  {what}\n")).collect();
+    let pool = pool.map_or_else(String::new, |it| {
+        let ([size, peak], verdict) =
+            ([it.size_bytes, it.peak_bytes].map(show_size), if it.is_passed() { "broken" } else { "kept" });
+        format!("the pool's total was {verdict}: the programs had at most {peak} of {size}\n")
+    });
     format!(
-        "{}\nseed {seed}: {operations} operations, {tasks} tasks, {declarations} declarations, {notice}",
+        "{}\n{pool}seed {seed}: {operations} operations, {tasks} tasks, {declarations} declarations, {notice}",
         counts.concat()
     )
 }

@@ -4,13 +4,14 @@
 //! The program reads requests from stdin, one on each line: `MEMORY`, `EXIT STATUS` or `VERB FILE PAGE PLACE VALUE`. It
 //! answers with the current time, followed by a value or an error message.
 
-use super::now;
-use super::trial::{Trial, place};
+use super::trial::{Trial, lock, place};
 use super::worker::{Noticed, TaskClient, TaskSpec};
+use super::{now, pool};
 use anyhow::{Context, bail};
 use fatewire_check::record::{Action, Nanos, Op, Outage, Outcome, Span};
 use fatewire_check::{Promise, stamp};
 use fatewire_cluster::subcommand;
+use fatewire_sys::thread::Tid;
 use fatewire_wire::PAGE_SIZE;
 use rand::Rng;
 use rustix::process::{Pid, Signal};
@@ -20,7 +21,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, ExitCode, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The size of the program's memory in pages. It keeps an eighth of that local, or borrows up to three quarters.
 const MEMORY_PAGES: usize = 8192;
@@ -88,7 +89,8 @@ fn path_of(trial: &Trial, region: &str) -> PathBuf {
 
 fn run_command(trial: &Trial, arguments: &[&str], regions: &[usize]) -> Command {
     let (mut command, names) = (trial.fatewire(), || regions.iter().map(|region| &trial.regions[*region].name));
-    command.args(["run", "--local", LOCAL[usize::from(rand::random::<bool>())]]).args(arguments).process_group(0);
+    let caps = if trial.is_only_pool { pool::LOCAL } else { LOCAL };
+    command.args(["run", "--local", caps[usize::from(rand::random::<bool>())]]).args(arguments).process_group(0);
     for name in names() {
         let _ = command.arg("--map").arg(format!("{name}:{}", path_of(trial, name).display()));
     }
@@ -112,6 +114,9 @@ struct Program<'a> {
     spec: &'a TaskSpec,
     /// The `fatewire run` process, or `None` once it has been reaped.
     pager: Option<Child>,
+    pager_id: Tid,
+    /// When to pause its pager, apart from the pauses that come by chance.
+    pause_due: Option<Instant>,
     answers: BufReader<ChildStdout>,
     last_ran: Nanos,
 }
@@ -121,9 +126,18 @@ pub fn open<'a>(trial: &'a Trial, spec: &'a TaskSpec) -> Result<Box<dyn TaskClie
     let pager = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
     let mut pager = pager.map_err(|error| error.to_string())?;
     let answers = BufReader::new(pager.stdout.take().expect("piped"));
-    let mut program = Program { trial, spec, pager: Some(pager), answers, last_ran: 0 };
+    let pager_id = Tid(pager.id().cast_signed());
+    let pause_due = trial.is_only_pool.then(|| Instant::now() + PAGER_PAUSE.mul_f64(rand::random_range(0.0..4.0)));
+    let mut program = Program { trial, spec, pager: Some(pager), pager_id, pause_due, answers, last_ran: 0 };
     program.step().map_err(|_| "it did not start")?;
+    lock(&trial.pagers).push(pager_id);
     Ok(Box::new(program))
+}
+
+impl Drop for Program<'_> {
+    fn drop(&mut self) {
+        lock(&self.trial.pagers).retain(|it| *it != self.pager_id);
+    }
 }
 
 impl Program<'_> {
@@ -229,7 +243,8 @@ impl TaskClient for Program<'_> {
 
     fn rest(&mut self, span: Duration) -> Result<(), Noticed> {
         std::thread::sleep(span);
-        if rand::random_ratio(1, 4000) { self.pause_pager() } else { self.step() }
+        let is_due = self.pause_due.take_if(|due| *due <= Instant::now()).is_some();
+        if is_due || rand::random_ratio(1, 4000) { self.pause_pager() } else { self.step() }
     }
 
     fn close(mut self: Box<Self>, status: u8) -> bool {

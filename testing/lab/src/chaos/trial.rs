@@ -12,6 +12,7 @@ use fatewire_cluster::subcommand;
 use fatewire_config::{Config, Folder};
 use fatewire_control_state::status::{PartHealth, RegionHealth, Status, TaskHealth};
 use fatewire_controller::Client;
+use fatewire_sys::thread::Tid;
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};
@@ -70,6 +71,10 @@ pub struct Trial {
     counts: Mutex<BTreeMap<&'static str, u64>>,
     last_value: AtomicU64,
     pub has_packable_values: bool,
+    /// See [`super::pool`].
+    pub is_only_pool: bool,
+    /// The `run` processes whose programs have started.
+    pub pagers: Mutex<Vec<Tid>>,
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -102,6 +107,8 @@ impl Trial {
             counts: Mutex::default(),
             last_value: AtomicU64::new(0),
             has_packable_values: false,
+            is_only_pool: false,
+            pagers: Mutex::default(),
             config,
             rack,
             seed,

@@ -1,7 +1,7 @@
 //! Generates the load. Each thread runs one task after another, and records the task's requests and their answers.
 
 use super::trial::{OPERATIONS_MAX, PAGES, Trial};
-use super::{library, nanos, nbd, now, program};
+use super::{library, nanos, nbd, now, pool, program};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Mapping, NEVER, Nanos, Op, Outcome, Region, RegionIndex, Span, Task, TaskIndex};
 use fatewire_sys::priority::CoreWaits;
@@ -77,8 +77,10 @@ const EXPORT: Kind = Kind { name: "NBD exports", open: nbd::open, threads: 2, st
 const PROGRAM: Kind = Kind { name: "programs", open: program::open, threads: 2, private: true, maps_max: 2, ..LIBRARY };
 
 /// Starts every kind of client that this user can run here.
-pub fn start(trial: &Arc<Trial>) -> Vec<JoinHandle<()>> {
+pub fn start(trial: &Arc<Trial>) -> anyhow::Result<Vec<JoinHandle<()>>> {
     let programs = match program::obstacles(trial) {
+        (Some(why), _) if trial.is_only_pool => anyhow::bail!("cannot start the pool's programs: {why}"),
+        (None, _) if trial.is_only_pool => Kind { threads: pool::PROGRAMS, maps_max: 0, ..PROGRAM },
         (Some(why), _) => {
             trial.say(&format!("going without `run` clients: {why}"));
             Kind { threads: 0, ..PROGRAM }
@@ -89,7 +91,8 @@ pub fn start(trial: &Arc<Trial>) -> Vec<JoinHandle<()>> {
         }
         (None, None) => PROGRAM,
     };
-    let kinds: Vec<_> = [LIBRARY, EXPORT, programs].into_iter().flat_map(|kind| vec![kind; kind.threads]).collect();
+    let others = [LIBRARY, EXPORT].into_iter().filter(|_| !trial.is_only_pool);
+    let kinds: Vec<_> = others.chain([programs]).flat_map(|kind| vec![kind; kind.threads]).collect();
     let pace = Duration::from_secs(trial.seconds.into()) * u32::try_from(kinds.len()).expect("a few") / OPERATIONS_MAX;
     let spawn = |(number, kind): (u64, Kind)| {
         let (trial, mut random) = (trial.clone(), StdRng::seed_from_u64(trial.seed ^ number << 48));
@@ -100,7 +103,7 @@ pub fn start(trial: &Arc<Trial>) -> Vec<JoinHandle<()>> {
         };
         std::thread::Builder::new().name(kind.name.into()).spawn(work).expect("there is room for a dozen threads")
     };
-    (1..).zip(kinds).map(spawn).collect()
+    Ok((1..).zip(kinds).map(spawn).collect())
 }
 
 /// Puts a task into the record, before it asks to be admitted.

@@ -4,6 +4,7 @@ use fatewire_check::oracle::Class;
 use fatewire_check::record::{RegionIndex, TaskIndex};
 use fatewire_sim::Verb::{self, Read, Write, WriteHalf};
 use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, storm_on_disks};
+use fatewire_wire::view::PartKind;
 
 struct Tiers {
     rig: Rig,
@@ -136,6 +137,37 @@ fn a_takeover_does_not_catch_a_good_page_up_with_a_bad_one() {
     assert!(it.is_served(Read, 1));
     faults.iter().for_each(|fault| it.rig.lift(fault));
     it.finish();
+}
+
+#[test]
+fn a_cold_start_at_the_end_of_a_move_between_disks_leaves_no_region_on_disks_alone() {
+    for is_death_known in [false, true] {
+        let mut it = Tiers::new();
+        let away = [it.memory, it.rig.part("mem1")].map(Fault::Crash);
+        let late = Fault::Pause(it.rig.part("memdisk1"));
+        for fault in [&late, &Fault::Drain(it.disk)] {
+            it.rig.inject(fault);
+            it.rig.run_for(10 * MILLISECOND);
+        }
+        away.iter().filter(|_| is_death_known).for_each(|fault| it.rig.inject(fault));
+        it.rig.run_for(100 * MILLISECOND);
+        it.rig.lift(&late);
+        for step in ["Adopt", "Done"] {
+            it.rig.run_until_sent(SECOND, step).expect(step);
+        }
+        let outage = Fault::PowerLoss([PartKind::Controller, PartKind::Switch].map(|kind| it.rig.parts(kind)).concat());
+        it.rig.inject(&outage);
+        away.iter().filter(|_| !is_death_known).for_each(|fault| it.rig.inject(fault));
+        it.rig.run_for(SECOND);
+        it.rig.lift(&Fault::Drain(it.disk));
+        away.iter().chain([&outage]).for_each(|fault| it.rig.lift(fault));
+        it.rig.run_for(10 * SECOND);
+        let view = it.rig.view();
+        let members = &view.groups.values().next().unwrap().members;
+        let on_disk = members.iter().filter(|it| view.parts[&it.part].is_on_disk).count();
+        assert_eq!((members.len(), on_disk), (2, 1), "with the death known: {is_death_known}");
+        it.finish();
+    }
 }
 
 #[test]

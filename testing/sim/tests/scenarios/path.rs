@@ -297,6 +297,40 @@ fn a_patient_processor_is_heard_as_soon_as_a_partition_heals() {
     });
 }
 
+/// A pipeline replaces a silent link by itself only once in 10 s.
+#[test]
+fn writes_resume_at_once_after_each_of_several_partitions() {
+    play(|it| {
+        it.fault(Fault::Crash(it.s1));
+        for partition in 0..3 {
+            let split = it.fault(Fault::Split(vec![it.s0], vec![it.a, it.b]));
+            it.stuck(it.t0, Write, 0);
+            it.rig.run_for(4 * SECOND);
+            it.rig.set_back_off(4 * SECOND);
+            it.lift(&split);
+            it.rig.set_back_off(0);
+            it.rig.run_for(SECOND / 2);
+            assert!(it.rig.task_idle(it.t0), "the write still waits, after partition {partition}");
+        }
+    });
+}
+
+#[test]
+fn a_patient_idle_blade_is_heard_as_soon_as_a_partition_heals() {
+    play(|it| {
+        let silence = std::time::Duration::from_secs(12);
+        it.rig.change_timeouts(Detect { silence, ..Detect::default() });
+        it.fault(Fault::Crash(it.s1));
+        let split = it.fault(Fault::Split(vec![it.s0], vec![it.c]));
+        it.rig.run_for(8 * SECOND);
+        it.rig.set_back_off(8 * SECOND);
+        it.lift(&split);
+        it.rig.set_back_off(0);
+        it.rig.run_for(10 * SECOND);
+        assert!(!it.rig.has_died(it.c));
+    });
+}
+
 #[test]
 fn a_processor_that_reaches_no_switch_dies_twice_and_then_waits_for_one() {
     play(|it| {

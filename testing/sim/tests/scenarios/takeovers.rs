@@ -695,6 +695,40 @@ fn a_blade_behind_a_small_mtu_dies_once_and_returns_when_that_is_mended() {
     });
 }
 
+#[test]
+fn a_blade_whose_large_packets_reach_only_the_standby_is_saved_by_a_takeover() {
+    for is_dead_at_first in [false, true] {
+        play_with(NETWORK, |it| {
+            let epoch = |rig: &Rig| rig.view().part_named("mem1").unwrap().1.epoch.0;
+            let (host, first) = (it.rig.host("blades1"), epoch(&it.rig));
+            it.fault(Fault::SmallMtu(it.active.clone(), host.clone()));
+            host.iter().filter(|_| is_dead_at_first).for_each(|blade| it.fault(Fault::DeclareDead(*blade)));
+            for _ in 0..20 {
+                it.all_write_within(6 * SECOND);
+                it.rig.run_for(SECOND);
+            }
+            it.settles_after(1);
+            assert_eq!(epoch(&it.rig) - first, u32::from(is_dead_at_first));
+        });
+    }
+}
+
+#[test]
+fn a_blade_whose_large_packets_reach_only_a_standby_that_would_lose_as_much_dies_once() {
+    play_with(NETWORK, |it| {
+        let epochs = |rig: &Rig| rig.view().parts.values().map(|row| row.epoch.0).sum::<u32>();
+        let first = epochs(&it.rig);
+        it.fault(Fault::SmallMtu(it.active.clone(), it.rig.host("blades1")));
+        it.fault(Fault::SmallMtu(it.standby.clone(), it.rig.host("blades0")));
+        for _ in 0..30 {
+            it.all_write_within(10 * SECOND);
+            it.rig.run_for(SECOND);
+        }
+        assert!(it.rig.host("blades1").into_iter().all(|blade| it.rig.has_died(blade)));
+        assert_eq!((epochs(&it.rig) - first, it.takeovers()), (0, 0));
+    });
+}
+
 /// Each switch shares a host with a mirror and a processor, and a third processor has its own. The program runs there.
 #[test]
 fn no_hosts_small_mtu_loses_a_mirrored_region_or_makes_the_switches_take_turns() {
@@ -726,6 +760,43 @@ fn no_hosts_small_mtu_loses_a_mirrored_region_or_makes_the_switches_take_turns()
         assert!(rig.task_was_served(task) && rig.task(task).noticed == NEVER, "with seed {seed}");
         assert_eq!(rig.finish().tally.broken(), [], "with seed {seed}");
     }
+}
+
+/// The rack's only task shares the active switch's host, which gets `fault` towards the other hosts, and loses its page links.
+fn isolate_a_busy_host(fault: fn(Vec<PartIndex>, Vec<PartIndex>) -> Fault) {
+    for seed in 0..6 {
+        let shape = Shape { processors: 3, layout: Layout::Mixed(3), timing: NETWORK, ..Shape::default() };
+        let mut rig = Rig::new(shape, seed);
+        let region = rig.create(Class::MIRRORED, vec![0], |_| {}).unwrap();
+        let (switch, bad) = (rig.active_switch(), rig.host_of(rig.active_switch()));
+        let processor = rig.parts(PartKind::Processor).into_iter().find(|it| bad.contains(it)).unwrap();
+        let task = rig.start_task(TaskSpec { program: true, ..TaskSpec::on(processor, &[region]) });
+        rig.request(task, Verb::Write, region, 0);
+        rig.run_for(SECOND);
+        let all = ["host0", "host1", "host2"].map(|name| rig.host(name)).concat();
+        let others: Vec<_> = all.into_iter().filter(|part| !bad.contains(part)).collect();
+        let blades: Vec<_> = rig.parts(PartKind::Memory).into_iter().filter(|it| others.contains(it)).collect();
+        let fault = fault(bad, others);
+        rig.inject(&fault);
+        blades.iter().for_each(|blade| rig.inject(&Fault::ResetPageLinks(switch, *blade)));
+        rig.request(task, Verb::Write, region, 0);
+        rig.run_for(15 * SECOND);
+        assert!(blades.iter().all(|blade| !rig.has_died(*blade)), "a sound blade has died, with seed {seed}");
+        rig.lift(&fault);
+        assert_eq!(rig.finish().tally.broken(), [], "with seed {seed}");
+    }
+}
+
+#[test]
+fn a_busy_host_with_a_small_mtu_gives_up_its_switch_and_kills_no_sound_blade() {
+    isolate_a_busy_host(Fault::SmallMtu);
+}
+
+/// An open bug, which the known issues list. Remove `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "a sound blade has died")]
+fn a_busy_host_that_cannot_dial_gives_up_its_switch_and_kills_no_sound_blade() {
+    isolate_a_busy_host(Fault::DropDials);
 }
 
 #[test]
@@ -1037,6 +1108,23 @@ fn a_processors_own_firewall_causes_no_takeover_when_it_comes_or_goes() {
 }
 
 #[test]
+fn a_processors_small_mtu_that_ends_for_the_standby_first_causes_no_takeover() {
+    play_with(NETWORK, |it| {
+        let towards = |switches| Fault::SmallMtu(switches, it.rig.host("proc0"));
+        let [active, standby] = [it.active.clone(), it.standby.clone()].map(towards);
+        for tenths in [25, 28, 31, 34, 37] {
+            [&active, &standby].into_iter().for_each(|fault| it.rig.inject(fault));
+            it.rig.run_for(tenths * 100 * MILLISECOND);
+            it.rig.lift(&standby);
+            it.rig.run_for(MILLISECOND);
+            it.rig.lift(&active);
+            it.rig.run_for(2 * SECOND);
+        }
+        it.settles_after(0);
+    });
+}
+
+#[test]
 fn a_takeover_saves_a_blade_that_only_the_active_switchs_pages_miss() {
     play(|it| {
         let member = it.rig.view().groups.values().next().unwrap().members[0];
@@ -1044,6 +1132,19 @@ fn a_takeover_saves_a_blade_that_only_the_active_switchs_pages_miss() {
         it.fault(Fault::CutPageLinks(vec![it.rig.active_switch()], vec![blade]));
         it.all_write_within(6 * SECOND);
         it.settles_after(1);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn a_switch_that_took_over_for_pages_hands_back_if_its_own_trials_then_fail() {
+    play_with(NETWORK, |it| {
+        it.fault(Fault::CutPageLinks(vec![it.rig.active_switch()], it.rig.parts(PartKind::Memory)));
+        it.rig.request(it.tasks[0], Verb::Write, it.region, 0);
+        it.rig.require("a takeover", |rig| rig.view().active.unwrap().epoch.number() > 1);
+        it.heal();
+        it.fault(Fault::DropDials(it.standby.clone(), it.rig.host("blades1")));
+        it.settles_after(2);
         assert_no_blade_died(it);
     });
 }

@@ -116,19 +116,28 @@ fn compare(operation: u32, a: u32, b: u32) -> Option<bool> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::{encode as step, *};
 
-    #[test]
-    fn an_action_that_depends_on_an_argument_is_found_for_its_call_alone() {
-        let program = [
+    /// Call 1 kills its thread, and call 2 its process. Call 28 notifies if its third argument is 4.
+    pub fn sample_filter() -> [Instruction; 10] {
+        [
             step(BPF_LD | BPF_ABS, 0, 0, 0),
+            step(BPF_JMP | BPF_JEQ, 1, 0, 1),
+            step(BPF_RET, libc::SECCOMP_RET_KILL_THREAD, 0, 0),
+            step(BPF_JMP | BPF_JEQ, 2, 0, 1),
+            step(BPF_RET, libc::SECCOMP_RET_KILL_PROCESS, 0, 0),
             step(BPF_JMP | BPF_JEQ, 28, 0, 3),
             step(BPF_LD | BPF_ABS, 32, 0, 0),
             step(BPF_JMP | BPF_JEQ, 4, 0, 1),
             step(BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0, 0),
             step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
-        ];
+        ]
+    }
+
+    #[test]
+    fn an_action_that_depends_on_an_argument_is_found_for_its_call_alone() {
+        let program = sample_filter();
         assert_eq!([28, 29].map(|call| may_return(&program, &[call], libc::SECCOMP_RET_USER_NOTIF)), [true, false]);
     }
 

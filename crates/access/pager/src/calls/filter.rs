@@ -97,6 +97,10 @@ const REWRITTEN_IF_UNTRACED: &[Row] = {
 const HIDING: &[Row] =
     &[(libc::SYS_prctl, &[Test::Is(argument(0), -1, libc::PR_SET_DUMPABLE), Test::Is(argument(1), -1, 0)])];
 
+/// A call that is also traced if the pager is not root. Such a pager cannot ask where a process that forbids inspection has
+/// its lists of robust mutexes.
+const PLACING_LISTS: &[Row] = &[(libc::SYS_set_robust_list, &[])];
+
 /// The calls after which a thread of root's, or its next program, may lack `CAP_SYS_ADMIN`.
 const DROPPING_ROOT: &[Row] = {
     use Test::{Is, IsNot};
@@ -195,6 +199,7 @@ const FREE_IF_LIGHT: &[Row] = {
         (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED)]),
         (SYS_exit, &[]),
         (SYS_exit_group, &[]),
+        (SYS_set_robust_list, &[]),
         // This matters only in a process that can have an evictor or a launcher for a child.
         (SYS_wait4, &[Is(argument(2), WNOHANG, 0)]),
     ]
@@ -272,7 +277,8 @@ fn rows(watches_arrivals: bool, mapped: &MappedFiles) -> impl Iterator<Item = &'
 }
 
 fn rows_of_every_task() -> impl Iterator<Item = &'static Row> {
-    TRACED.iter().chain(COPYING).chain(WATCHED).chain(REWRITTEN)
+    let for_user = if rustix::process::geteuid().is_root() { &[] } else { PLACING_LISTS };
+    TRACED.iter().chain(COPYING).chain(WATCHED).chain(REWRITTEN).chain(for_user)
 }
 
 fn rows_for_widening() -> impl Iterator<Item = &'static Row> {

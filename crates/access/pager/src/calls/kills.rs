@@ -95,18 +95,12 @@ mod tests {
     use zerocopy::IntoBytes;
 
     use super::super::bpf::run;
+    use super::super::bpf::tests::sample_filter;
     use super::*;
 
     #[test]
     fn a_kill_becomes_a_trap_unless_the_call_is_marked_or_foreign() {
-        let filter = [
-            encode(BPF_LD | BPF_ABS, 0, 0, 0),
-            encode(BPF_JMP | BPF_JEQ, 1, 0, 1),
-            encode(BPF_RET, libc::SECCOMP_RET_KILL_THREAD, 0, 0),
-            encode(BPF_JMP | BPF_JEQ, 2, 0, 1),
-            encode(BPF_RET, SECCOMP_RET_KILL_PROCESS, 0, 0),
-            encode(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
-        ];
+        let filter = sample_filter();
         let copy = with_traps(&filter, &[SECCOMP_RET_KILL_PROCESS]).unwrap();
         for (number, architecture, mark) in (1..4)
             .flat_map(|number| [(number, ARCHITECTURE_X86_64, 0), (number, ARCHITECTURE_X86_64, MARK), (number, 3, 0)])
@@ -118,7 +112,7 @@ mod tests {
             assert_eq!(run(&copy, data.as_bytes()), expected);
         }
         assert_eq!(
-            with_traps(&filter[..5], &[SECCOMP_RET_KILL_PROCESS]),
+            with_traps(&filter[..filter.len() - 1], &[SECCOMP_RET_KILL_PROCESS]),
             None,
             "a jump beyond the end must stay invalid"
         );

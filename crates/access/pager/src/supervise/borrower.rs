@@ -153,7 +153,7 @@ impl Shared {
             return;
         }
         let limit = terms.limit.saturating_add(self.reporter.uncapped());
-        let floor = if seat.is_sized() { 0 } else { terms.cap.floor_bytes() };
+        let floor = if seat.awaits_floor() { 0 } else { terms.cap.floor_bytes() };
         let kept = loan.obeyed.filter(|_| terms.keeps_loan).map_or(0, |it| it.cap);
         let cap = pages(grant.cap.max(floor)).max(kept).min(pages(limit));
         let reach = pages(grant.reach.min(limit)).max(cap);

@@ -27,15 +27,27 @@ use crate::trace::{SavedProcess, Snapshots};
 
 /// The longest that some threads are held while others are not.
 const HOLD_WAIT: Duration = Duration::from_secs(2);
+/// How often a move begins again because the pause has met something that the program may have for just a moment.
+const RETRIES: u32 = 8;
+const CHECK_WAIT: Duration = Duration::from_millis(500);
 const SERVING_POLL: Duration = Duration::from_millis(5);
 
 /// A move that has not parked its program yet.
 pub struct Departure {
     serial: Serial,
-    step: Step,
+    /// It is `None` if the move is to begin again.
+    step: Option<Step>,
+    retries: u32,
 }
 
+/// The refusal of the survey in the pause, though the one before it has passed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
+struct Untimely(anyhow::Error);
+
 enum Step {
+    /// It has the time by which the program must be free of obstacles. A thread that is starting looks like one.
+    Checking(Instant),
     Surveying(JoinHandle<anyhow::Result<()>>),
     Emptying(Emptying),
     Drafting(JoinHandle<Result<Drafts, Failure>>),
@@ -65,19 +77,22 @@ impl Supervisor<'_> {
         let (Some(movable), serial) = (self.movable, Checks::of(self.task.control_page()).move_request()) else {
             return Duration::MAX;
         };
-        let (serial, step) = match self.departure.take() {
-            Some(Departure { serial, step }) => (serial, Some(step)),
-            None if std::mem::replace(&mut self.last_move, serial) != serial => (serial, None),
+        let (serial, step, retries) = match self.departure.take() {
+            Some(Departure { serial, step, retries }) => (serial, step, retries),
+            None if std::mem::replace(&mut self.last_move, serial) != serial => (serial, None, 0),
             None => return Duration::MAX,
         };
         match self.advance(movable, serial, step) {
             Ok(Some(step)) => {
-                let poll = if matches!(step, Step::Surveying(..) | Step::Emptying(..) | Step::Drafting(..)) {
+                let poll = if matches!(
+                    step,
+                    Step::Checking(..) | Step::Surveying(..) | Step::Emptying(..) | Step::Drafting(..)
+                ) {
                     SERVING_POLL
                 } else {
                     POLL
                 };
-                self.departure = Some(Departure { serial, step });
+                self.departure = Some(Departure { serial, step: Some(step), retries });
                 return poll;
             }
             Ok(None) => {}
@@ -87,8 +102,10 @@ impl Supervisor<'_> {
                 if !self.tree.tracer.moving.is_arriving() {
                     self.tree.tracer.end_hold();
                 }
-                // A task that has failed does not run on, and its end is the answer.
-                if self.tree.failure().is_none() {
+                if why.is::<Untimely>() && retries < RETRIES {
+                    self.departure = Some(Departure { serial, step: None, retries: retries + 1 });
+                } else if self.tree.failure().is_none() {
+                    // A task that has failed does not run on, and its end is the answer.
                     self.task.moved(serial, Err(format!("{why:#}")));
                 }
             }
@@ -114,11 +131,18 @@ impl Supervisor<'_> {
             it.tree.tracer.obstacle_to_moving(first).map_or(Ok(()), |why| Err(anyhow!(why)))
         };
         Ok(Some(match step {
-            None => {
-                check(self)?;
+            None => Step::Checking(now + CHECK_WAIT),
+            Some(Step::Checking(due)) if let Err(why) = check(self) => {
+                if now >= due {
+                    return Err(why);
+                }
+                Step::Checking(due)
+            }
+            Some(Step::Checking(_)) => {
                 let (volumes, notes) = (movable.volumes.clone(), movable.notes.clone());
                 let stays = Locker::find(&movable.next_locker).is_some();
-                Step::Surveying(spawn(move || survey::retake(first, &volumes, &notes, stays).map(drop))?)
+                let survey = move || survey::retake(first, &volumes, &notes, stays).map(drop);
+                Step::Surveying(spawn(|| survey::patiently(survey))?)
             }
             Some(Step::Surveying(worker)) if worker.is_finished() => {
                 worker.join().expect("a panic ends the process")?;
@@ -129,15 +153,17 @@ impl Supervisor<'_> {
             {
                 bail!("its tenant's quota or the memory blades have no room for its local memory")
             }
-            Some(Step::Emptying(emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
-                Some(emptying) => Step::Emptying(emptying),
-                None => {
-                    let spaces = self.tree.tracer.paged_processes().map(|(id, it)| (id.0, it.rough_snapshot()));
-                    let (spaces, pager) = (Vec::from_iter(spaces), self.tree.pager());
-                    let draft = move || spaces.into_iter().map(|(id, it)| Ok((id, it.draft(&pager)?))).collect();
-                    Step::Drafting(spawn(draft)?)
+            Some(Step::Emptying(emptying)) => {
+                match emptying.go_on(&self.tree.pager(), self.tree.tracer.local_bytes()) {
+                    Some(emptying) => Step::Emptying(emptying),
+                    None => {
+                        let spaces = self.tree.tracer.paged_processes().map(|(id, it)| (id.0, it.rough_snapshot()));
+                        let (spaces, pager) = (Vec::from_iter(spaces), self.tree.pager());
+                        let draft = move || spaces.into_iter().map(|(id, it)| Ok((id, it.draft(&pager)?))).collect();
+                        Step::Drafting(spawn(draft)?)
+                    }
                 }
-            },
+            }
             Some(Step::Drafting(worker)) if worker.is_finished() => {
                 let drafts = worker.join().expect("a panic ends the process").context("cannot store its tables")?;
                 Step::Holding(Groundwork { drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
@@ -150,13 +176,15 @@ impl Supervisor<'_> {
             Some(Step::Holding(groundwork, _)) if self.tree.tracer.hold() => {
                 Step::Squeezing(groundwork, Emptying::begin(&self.tree.pager(), &WHILE_HELD))
             }
-            Some(Step::Squeezing(groundwork, emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
-                Some(emptying) => Step::Squeezing(groundwork, emptying),
-                None => {
-                    self.tree.pager().empty_to(None);
-                    Step::Settling(groundwork, now + HOLD_WAIT)
+            Some(Step::Squeezing(groundwork, emptying)) => {
+                match emptying.go_on(&self.tree.pager(), self.tree.tracer.local_bytes()) {
+                    Some(emptying) => Step::Squeezing(groundwork, emptying),
+                    None => {
+                        self.tree.pager().empty_to(None);
+                        Step::Settling(groundwork, now + HOLD_WAIT)
+                    }
                 }
-            },
+            }
             Some(Step::Settling(groundwork, _))
                 if self.tree.tracer.hold()
                     && let Ok(snapshots) = self.tree.tracer.final_snapshots() =>
@@ -223,11 +251,12 @@ impl Supervisor<'_> {
         let prepare = || {
             spaces.iter().try_for_each(|it| it.unmark_remote())?;
             // CRIU's own descriptors and mappings must not be in the survey.
-            let survey = survey::retake(first, &movable.volumes, &movable.notes, locker.is_some())?;
+            let survey = survey::retake(first, &movable.volumes, &movable.notes, locker.is_some()).map_err(Untimely)?;
+            let folders = survey::identify_folders(&survey);
             let connections = locker.as_ref().map(|_| Connections::find(processes.iter().map(|it| Tid(it.id))));
-            anyhow::Ok((survey, connections.transpose()?.unwrap_or_default()))
+            anyhow::Ok((survey, folders, connections.transpose()?.unwrap_or_default()))
         };
-        let (survey, connections) = beside(prepare, || self.wait_parked())??;
+        let (survey, folders, connections) = beside(prepare, || self.wait_parked())??;
         let mut run = movable.criu.dump(first)?;
         let list = |process: &SavedProcess| {
             let snapshot = snapshots.iter().find(|(id, _)| id.0 == process.id);
@@ -266,6 +295,7 @@ impl Supervisor<'_> {
                 images: run.images()?,
                 processes: std::mem::take(processes),
                 survey,
+                folders,
                 paused,
             };
             let state = postcard::to_stdvec(&will);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use fatewire_client::Task;
 use fatewire_paging::Reading;
-use fatewire_sys::host_memory::{Ceiling, HostMemory};
+use fatewire_sys::host_memory::{Ceiling, HostMemory, MARGIN_MIN};
 use fatewire_wire::cap::{CAP_BYTES_MIN, Cap, Share};
 use fatewire_wire::pool::{BYTES_MAX, Bound};
 
@@ -26,17 +26,11 @@ const RELIEF_FACTOR: f64 = 1.25;
 /// A sample that spans more than this is ignored, because the pager itself must have been stopped.
 const GAP_MAX: Duration = Duration::from_secs(1);
 
-/// A limit leaves this part of a cgroup's limit or of the host's memory free, within these bounds. That is for what
-/// the cap does not cover, and for what others take between two steps.
-const SPARE_SHARE: u64 = 8;
-const SPARE_BYTES: RangeInclusive<u64> = 8 << 20..=256 << 20;
-
 const ROOM_PER_STEP: u64 = 4;
 
 /// The largest cap that fits under these ceilings, for a task that has `used_bytes` of them.
 fn room(ceilings: impl Iterator<Item = Ceiling>, used_bytes: u64) -> u64 {
-    let spare = |it: &Ceiling| (it.total / SPARE_SHARE).clamp(*SPARE_BYTES.start(), *SPARE_BYTES.end());
-    let rooms = ceilings.map(|it| (used_bytes + it.available).saturating_sub(spare(&it)));
+    let rooms = ceilings.map(|it| (used_bytes + it.available).saturating_sub(it.margin()));
     rooms.min().unwrap_or(u64::MAX).max(CAP_BYTES_MIN)
 }
 
@@ -160,12 +154,13 @@ impl Sizing {
     /// While `waits_for_rack` is true, as during a failover, the cap is not the cause of the stalls, so they are not counted.
     pub fn tick(&mut self, task: &Task, program: &mut ProcessTree, waits_for_rack: bool) -> Duration {
         let (page, seat) = (task.control_page(), task.control_page().seat());
+        program.pager().set_in_sized_pool(seat.is_sized());
         self.restraint.follow(page.shortage(), program);
         if let Some(cap) = page.cap().filter(|cap| *cap != self.cap) {
             self.change(cap, page.paging().cap_bytes, program);
         }
         let (cap, grant, floor) = (self.cap, seat.grant(), self.cap.floor_bytes());
-        let lacks_floor = seat.is_sized() && grant.cap < floor;
+        let lacks_floor = seat.awaits_floor() && grant.cap < floor;
         // A program must run to take a signal. It then has no more than its grant.
         self.awaits_first_floor &= lacks_floor && !page.stop_asked() && !program.was_told_to_end();
         if self.is_queued() && (seat.may_start() || self.limiter.is_none() || program.will_hear_end()) {
@@ -177,7 +172,7 @@ impl Sizing {
             limit = limit.min(limiter.auto.map_or(limiter.room.max(floor), |auto| whole(auto.cap)));
         }
         limit = limit.min(self.restraint.cap_max());
-        // In a pool of a set size, a larger fixed cap comes into force as its memory is granted.
+        // Where floors are waited for, a larger fixed cap comes into force as its memory is granted.
         if self.limiter.is_none() && lacks_floor && !self.awaits_first_floor {
             limit = limit.min(grant.cap);
         }
@@ -265,7 +260,7 @@ impl Limiter {
         self.auto.iter_mut().for_each(|auto| auto.cap = auto.cap.min(self.room as f64));
         // Other borrowers may see the same room, so a range takes only a part of it before it looks again.
         let (used, left) = (self.last.used_bytes, self.room.saturating_sub(self.last.used_bytes));
-        self.room = self.room.min(used + (left / ROOM_PER_STEP).max(*SPARE_BYTES.start()));
+        self.room = self.room.min(used + (left / ROOM_PER_STEP).max(MARGIN_MIN));
     }
 
     fn step(&mut self, mut state: State, reading: Reading, budget: Share, waits_for_rack: bool) -> State {

@@ -49,6 +49,8 @@ pub struct Will {
     pub holds: Vec<Hold>,
     pub images: Images,
     pub survey: Survey,
+    /// See [`survey::identify_folders`].
+    pub folders: Vec<Option<(u64, u64)>>,
     /// When the program's threads began to be held.
     pub paused: SystemTime,
 }
@@ -83,9 +85,9 @@ pub fn restore(
         None => std::thread::yield_now(),
     };
     let mut inheritance = beside(|| Inheritance::read(remote, bequest), &mut wait)??;
-    let Will { first, mut processes, lists, holds, images, survey, paused } =
+    let Will { first, mut processes, lists, holds, images, survey, folders, paused } =
         postcard::from_bytes(&std::mem::take(&mut inheritance.state))?;
-    beside(|| survey::compare(&survey, notes), &mut wait)??;
+    let is_same_host = beside(|| survey::compare(&survey, notes), &mut wait)??;
     let mut run = criu.restore(images)?;
     let (tables, region) = beside(|| inheritance.read_tables(remote, &lists), &mut wait)??;
     processes.iter_mut().zip(tables).for_each(|(process, table)| process.remote = table);
@@ -93,5 +95,8 @@ pub fn restore(
         wait();
     }
     run.outcome()?;
+    beside(|| survey::compare_files(&survey, notes), &mut wait)??;
+    let are_same = !is_same_host || beside(|| survey::identify_folders(&survey), &mut wait)? == folders;
+    anyhow::ensure!(are_same, "one of its folders has been replaced");
     Ok((Beginning::Restored(Tid(first), processes, region, Connections { sockets, holds }), paused))
 }

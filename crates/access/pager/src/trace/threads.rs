@@ -13,7 +13,9 @@ use crate::calls::outcome::{Handled, Unhandled};
 impl Tracer {
     /// One thread of each address space, with the space's count of charged pages, keyed by place. It prefers any thread
     /// to the main one, which may have exited long before its process.
-    pub fn spaces(&self) -> BTreeMap<u32, (Tid, &AtomicI64)> {
+    pub fn spaces(&mut self) -> BTreeMap<u32, (Tid, &AtomicI64)> {
+        // Pages that are only in the tally would count again, as overhead.
+        self.collect_all();
         let mut spaces = BTreeMap::new();
         for (id, thread) in &self.census.threads {
             if let Some(image) = thread.image.and_then(|place| self.census.images.get(&place))

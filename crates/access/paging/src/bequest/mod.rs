@@ -70,6 +70,11 @@ impl Pager {
         self.make_room();
     }
 
+    /// Whether the answers to some of its writes are overdue, which slows eviction or stops it.
+    pub fn has_late_writes(&self) -> bool {
+        crate::threads::lock(&self.late_writers).count > 0
+    }
+
     /// Stores `state` in the region, and blocks until the blades have it.
     pub fn bequeath(&self, mut state: Vec<u8>) -> Result<(Bequest, Pinned), Failure> {
         let head = Head { state_bytes: (state.len() as u64).into(), secret: self.ledger.key.secret() };

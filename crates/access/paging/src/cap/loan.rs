@@ -206,6 +206,10 @@ impl Pager {
         self.ledger.budget.set_cap(cap);
     }
 
+    pub(crate) fn has_refused_writes(&self) -> bool {
+        lock(&self.loan.terms).has_refused_writes
+    }
+
     /// Records whether refused writes are waiting. Free slots are of no use meanwhile.
     pub(crate) fn set_has_refused_writes(&self, has_any: bool) {
         let mut terms = lock(&self.loan.terms);
@@ -455,6 +459,7 @@ mod tests {
         }
         // The region has slots to spare.
         growth::ask_again(&pager);
+        assert!(pager.reading().is_out_of_room, "an automatic cap would go on falling");
         let cap = pager.ledger.budget.cap();
         std::thread::sleep(growth::ROOM_WAIT + Duration::from_millis(500));
         assert!(pager.failure().is_none() && cap >= 60_000, "{:?} under a cap of {cap}", pager.failure());
@@ -463,6 +468,25 @@ mod tests {
             assert!(began.elapsed() < Duration::from_secs(60), "the cut is never obeyed");
             std::thread::yield_now();
         }
+        assert!(lock(&pager.ledger.slots).is_readable(slot));
+    }
+
+    #[test]
+    fn a_cut_whose_refused_writes_have_taken_every_link_ends_no_task_that_waits_for_nothing() {
+        let rack = Arc::new(Heap::new(Duration::from_millis(1)));
+        rack.grow(1 << 16, 1).unwrap();
+        let pager = pager_on(rack.clone());
+        grant(&pager, 20_000);
+        rack.set_short(true);
+        lock(&pager.late_writers).count = usize::MAX;
+        let stored = lock(&pager.ledger.slots).store(None, Digest::of_number(1));
+        let Some(Stored::Write(slot)) = stored else { panic!("there is a free slot") };
+        std::thread::scope(|scope| {
+            let write = scope.spawn(|| Writer::open(&pager)?.write(&pager, &[(slot, &[1; PAGE_BYTES])]));
+            std::thread::sleep(growth::ROOM_WAIT + Duration::from_millis(500));
+            rack.set_short(false);
+            write.join().unwrap().unwrap();
+        });
         assert!(lock(&pager.ledger.slots).is_readable(slot));
     }
 
@@ -480,6 +504,6 @@ mod tests {
         let (pager, pinned) = (pager(), PageCounts { pinned: 5000, ..PageCounts::default() });
         pager.ledger.budget.set_overhead(700);
         pager.ledger.budget.record(PageCounts::default(), pinned);
-        assert_eq!((pager.demand().used, pager.ledger.budget.free()), (65_700, 34_300));
+        assert_eq!((pager.demand().used, pager.ledger.budget.free()), (65_956, 34_044));
     }
 }

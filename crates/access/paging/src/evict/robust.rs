@@ -3,15 +3,17 @@
 //! The kernel walks a dead thread's list of such mutexes to release them, and gives up at a remote page.
 //!
 //! A traced thread's pages are fetched at its exit stop, but not if its whole task is killed. Only processes outside the task are left
-//! to notice that, so its list is spared only if they may share a mutex with it.
+//! to notice that, so its list is spared only if they may share a mutex with it. Nor can an ordinary user's tracer follow the list of a
+//! process that forbids inspection, so that is always spared.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 
-use super::spared::Sparing;
+use super::spared::{SparedLists, Sparing};
 use crate::NotYet;
 use crate::abi::PAGE;
 use crate::memory::space::Space;
@@ -33,6 +35,7 @@ pub struct SparedList {
 impl SparedList {
     /// Spares the list of a thread of `space`.
     pub fn new(space: &Arc<Space>, thread: Tid, sparing: Sparing) -> Self {
+        space.find_robust_list(thread);
         lock(&space.spared_lists).threads.push((thread, sparing));
         Self { space: Arc::clone(space), entry: (thread, sparing) }
     }
@@ -40,14 +43,29 @@ impl SparedList {
 
 impl Drop for SparedList {
     fn drop(&mut self) {
-        let threads = &mut lock(&self.space.spared_lists).threads;
+        let SparedLists { threads, heads, .. } = &mut *lock(&self.space.spared_lists);
         if let Some(index) = threads.iter().position(|entry| *entry == self.entry) {
             threads.swap_remove(index);
+        }
+        if !threads.iter().any(|(thread, _)| *thread == self.entry.0) {
+            heads.remove(&self.entry.0);
         }
     }
 }
 
 impl Space {
+    /// Records that a thread's list begins at `head`.
+    pub fn note_robust_list(&self, thread: Tid, head: u64) {
+        lock(&self.spared_lists).heads.insert(thread, head);
+    }
+
+    /// Records where a thread's list begins, if the kernel says.
+    pub fn find_robust_list(&self, thread: Tid) {
+        if let Ok(head) = thread.robust_list() {
+            self.note_robust_list(thread, head);
+        }
+    }
+
     /// Stops eviction for good, and waits until the spared lists are local. Call it before all of their threads are killed.
     pub fn fetch_spared_lists(self: &Arc<Self>) -> Result<(), NotYet> {
         self.keep_local()?;
@@ -98,7 +116,13 @@ fn look(space: &Arc<Space>, mut note_cut: impl FnMut(u64)) -> BTreeSet<u64> {
     let mut pages = BTreeSet::new();
     let Some(evictor) = evictor else { return pages };
     for (thread, sparing) in threads {
-        let Ok(head @ 1..) = thread.robust_list() else { continue };
+        let (head, sparing) = match thread.robust_list() {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                (lock(&space.spared_lists).heads.get(&thread).copied(), Sparing::Always)
+            }
+            head => (head.ok(), sparing),
+        };
+        let Some(head @ 1..) = head else { continue };
         let own_pages = [head / PAGE, head.wrapping_add(16) / PAGE];
         pages.extend(own_pages.into_iter().filter(|_| sparing == Sparing::Always));
         let Some([first, lock_offset, pending]) = evictor.read::<[u64; 3]>(head) else {

@@ -1,6 +1,6 @@
 //! What a space knows of its threads' lists of robust mutexes. See [`super::robust`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use fatewire_sys::thread::Tid;
@@ -18,6 +18,8 @@ pub enum Sparing {
 #[derive(Default)]
 pub struct SparedLists {
     pub(super) threads: Vec<(Tid, Sparing)>,
+    /// Where each thread's list begins, for the case that the kernel will no longer say.
+    pub(super) heads: HashMap<Tid, u64>,
     pub(super) pages: Arc<BTreeSet<u64>>,
     pub(super) has_seen_mutex: bool,
     /// Whether the space has been seen to share writable memory with whoever opens the same file.

@@ -13,6 +13,8 @@ pub struct Writer {
     pub(super) unsent: Vec<(Slot, Box<[u8]>)>,
     /// Whether a blade has refused any of its late writes.
     pub(super) was_refused: bool,
+    /// Since when the program has been waiting for room, while no late link was to be had.
+    pub(super) starved_since: Option<Instant>,
     pub(super) patience: Duration,
     /// Answers come in bursts, so the quick ones that follow a slow one do not lower `patience` before this time.
     pub(super) patient_until: Instant,

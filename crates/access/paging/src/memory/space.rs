@@ -58,6 +58,8 @@ pub struct Space {
     pub origin: Arc<Origin>,
     /// The related spaces. It is set when this space first forks, or when a fork creates it.
     pub(crate) family: OnceLock<Arc<Family>>,
+    /// Whether its process had a child before it was paged, which makes no family.
+    pub was_parent: AtomicBool,
     /// Orders fills against changes to the mappings. Reading an event lets the program continue with the change, so
     /// events are read and applied under the write lock. Pages are looked up and filled under the read lock.
     events: RwLock<Events>,
@@ -169,6 +171,7 @@ impl Space {
             shared_uffd: OnceLock::new(),
             origin,
             family: OnceLock::new(),
+            was_parent: false.into(),
             events: RwLock::default(),
             overtaken: 0.into(),
             table: Mutex::new(table),

@@ -130,8 +130,8 @@ impl Link for HeapLink {
         if self.is_short.load(Relaxed) { writes.count() } else { 0 }
     }
 
-    fn insist(&mut self) {
-        self.room_wait = Duration::MAX;
+    fn set_room_wait(&mut self, room_wait: Duration) {
+        self.room_wait = room_wait;
     }
 
     fn wait(&mut self, _: BorrowedFd<'_>, limit: Duration) {

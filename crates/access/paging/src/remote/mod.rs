@@ -92,8 +92,8 @@ pub trait Link: Send {
         0
     }
 
-    /// Has refused writes sent again for as long as it takes.
-    fn insist(&mut self) {}
+    /// Changes for how long a refused write is sent again, also for those that are under way.
+    fn set_room_wait(&mut self, _: Duration) {}
 
     /// Sleeps until [`Link::poll`] may have work, `also` is readable, or `limit` has passed.
     fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration);

@@ -220,8 +220,8 @@ impl Link for RackLink {
         self.port.pipelined().refused_writes()
     }
 
-    fn insist(&mut self) {
-        self.port.pipelined().set_room_wait(Duration::MAX);
+    fn set_room_wait(&mut self, room_wait: Duration) {
+        self.port.pipelined().set_room_wait(room_wait);
     }
 
     fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration) {

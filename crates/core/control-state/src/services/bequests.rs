@@ -6,11 +6,11 @@
 use super::{Service, Services};
 use crate::state::TaskInfo;
 use crate::{CommandResult, Rack, check_name, invalid};
-use fatewire_wire::command::TaskKind;
+use fatewire_wire::command::{NewTask, TaskKind};
 use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
 use fatewire_wire::service::{AttemptNews, Ending, User};
 use fatewire_wire::view::RegionState;
-use fatewire_wire::{PartId, RegionId, ServiceId, TaskId};
+use fatewire_wire::{Incarnation, PartId, RegionId, ServiceId, TaskId};
 
 /// The first process id of a movable service's first attempt. The one before is its namespace's init.
 const FIRST_PID: u32 = 2;
@@ -80,16 +80,27 @@ impl Rack {
     }
 
     /// Refuses a volume that is kept for an heir, unless `task` is that heir's mount.
-    pub(crate) fn check_not_kept(&self, task: &TaskInfo, volume: RegionId) -> CommandResult {
+    pub(crate) fn check_not_kept(&self, task: Option<&TaskInfo>, volume: RegionId) -> CommandResult {
         let keeper = self.state.services.kept_volumes.iter().find(|(_, volumes)| volumes.contains(&volume));
         let Some(service) = keeper.and_then(|(id, _)| self.state.services.all.get(id)) else { return Ok(()) };
         let info = &self.state.regions[&volume];
         let mount = format!("{}@{}", service.name, info.name);
         // A mount whose name would be too long is given any.
-        if task.kind == TaskKind::Mount && (task.name == mount || check_name("task", &mount).is_err()) {
+        if task
+            .is_some_and(|it| it.kind == TaskKind::Mount && (it.name == mount || check_name("task", &mount).is_err()))
+        {
             return Ok(());
         }
         invalid(format!("{} is kept for {}, which is moving", info.title(), service.name))
+    }
+
+    /// Whether `task` mounts a volume that is kept for an heir on `processor`. A drain must not refuse that, since the heir has
+    /// no second try.
+    pub(crate) fn is_heirs_mount(&self, processor: Incarnation, task: &NewTask) -> bool {
+        let is_here = |id| self.view().services.get(id).is_some_and(|row| row.processor == processor);
+        let kept = self.state.services.kept_volumes.iter().filter(|(id, _)| is_here(*id)).flat_map(|(_, it)| it);
+        let mut kept = kept.filter_map(|id| self.state.regions.get(id));
+        task.kind == TaskKind::Mount && kept.any(|it| it.tenant == task.tenant && task.maps == [&*it.name])
     }
 
     /// Records that `user` has a volume of its own on `mount`. An heir's must be one that its source had.

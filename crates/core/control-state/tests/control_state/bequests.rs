@@ -123,27 +123,51 @@ fn a_source_leaves_nothing_unless_its_move_is_still_ordered() {
 }
 
 #[test]
+fn a_drained_blade_takes_its_heirs_mount_and_no_other() {
+    let mut it = Move::of_service("svc", 0);
+    let mount = |name, volume| NewTask { kind: TaskKind::Mount, ..task(name, "mirrored", &[volume]) };
+    for name in ["v", "w"] {
+        it.rig.create(NewRegion { durable: true, ..region(name, "mirrored", &[]) });
+    }
+    let own = it.rig.add(mount("cache@v", "v")).task;
+    it.rig.ok(Command::NeedMount { task: it.source.task, need: Need::Declared(own) });
+    let left = it.rig.rack.view().services[&it.service].processor;
+    it.order().unwrap();
+    it.rig.ok(Command::EndTasks { tasks: vec![(own, TaskEnd::Exited { status: 0, cause: None })] });
+    it.end_source();
+    admit(&mut it.rig, it.service);
+    let processor = it.rig.rack.view().services[&it.service].processor;
+    for name in ["p0", "p1"] {
+        it.rig.ok(Command::Drain(name.into()));
+    }
+    it.rig.refused(Command::AddTask { processor: left, task: mount("cache@v", "v") }, "is drained");
+    it.rig.refused(Command::AddTask { processor, task: mount("cache@w", "w") }, "is drained");
+    it.rig.ok(Command::AddTask { processor, task: mount("cache@v", "v") });
+}
+
+#[test]
 fn a_volume_is_kept_for_the_heir_and_no_other_can_take_its_place() {
     for is_replaced in [false, true] {
         let mut it = Move::of_service("svc", 0);
-        let create = |rig: &mut Rig| rig.create(NewRegion { durable: true, ..region("v", "mirrored", &[]) });
-        let mount = |name| NewTask { kind: TaskKind::Mount, ..task(name, "mirrored", &["v"]) };
-        let declare = |rig: &mut Rig, task| {
-            let own = rig.add(mount("cache@v")).task;
+        let mount = |name, volume| NewTask { kind: TaskKind::Mount, ..task(name, "mirrored", &[volume]) };
+        let declare = |rig: &mut Rig, task, (name, volume)| {
+            let own = rig.add(mount(name, volume)).task;
             (own, rig.send(Command::NeedMount { task, need: Need::Declared(own) }))
         };
-        create(&mut it.rig);
-        let (own, _) = declare(&mut it.rig, it.source.task);
+        for name in ["v", "w"] {
+            it.rig.create(NewRegion { durable: true, ..region(name, "mirrored", &[]) });
+        }
+        let (own, _) = declare(&mut it.rig, it.source.task, ("cache@v", "v"));
         it.order().unwrap();
         it.rig.ok(Command::EndTasks { tasks: vec![(own, TaskEnd::Exited { status: 0, cause: None })] });
         it.end_source();
-        it.rig.refused(it.rig.adding(mount("thief")), "is kept for cache");
-        if is_replaced {
-            it.rig.ok(Command::Delete { name: named("v"), durable: true });
-            create(&mut it.rig);
-        }
+        it.rig.refused(it.rig.adding(mount("thief", "v")), "is kept for cache");
+        let delete = || Command::Delete { name: named("v"), durable: true };
+        it.rig.refused(delete(), "is kept for cache");
         let heir = admit(&mut it.rig, it.service);
-        assert_eq!(declare(&mut it.rig, heir.task).1.is_err(), is_replaced);
+        it.rig.refused(delete(), "is kept for cache");
+        let volume = if is_replaced { ("cache@w", "w") } else { ("cache@v", "v") };
+        assert_eq!(declare(&mut it.rig, heir.task, volume).1.is_err(), is_replaced);
     }
 }
 

@@ -131,7 +131,10 @@ fn play(kinds: &[Kind], part: f64, is_pooled: bool, loops: bool) -> Vec<f64> {
                 let kind = Kind { threads: kind.threads * random.random_range(0.9..1.1), ..*kind };
                 *slot = Some((Run::default(), kind, control_page.clone()));
                 let (pager, tenant) = (Process(2), TenantId(1));
-                arbiter.seat(id, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup: false });
+                arbiter.seat(
+                    id,
+                    Member { control_page, pager, tenant, floor_bytes, is_in_cgroup: false, shared_cgroup: 0 },
+                );
             }
             let Some((run, kind, page)) = slot else { continue };
             let grant = page.seat().grant();

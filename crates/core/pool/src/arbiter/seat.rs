@@ -90,11 +90,17 @@ impl Seated {
         }
         // A bid speaks for the next few MiB, so it asks for those, and need not wait for a round after each fault.
         let more = if is_busy && demand.gain >= GAIN_MIN { STEP } else { 0 };
+        // A task with a fixed cap does not report its use, without which a shared cgroup's room is not known.
+        let used = if demand.used == 0 && self.member.shared_cgroup != 0 {
+            self.member.control_page.paging().local.total_bytes().min(self.member.floor_bytes)
+        } else {
+            demand.used
+        };
         self.claim = Claim {
             floor: signed(self.member.floor_bytes),
             limit: signed(demand.limit),
             least: signed(demand.least),
-            used: signed(demand.used),
+            used: signed(used),
             wanted: signed(demand.wanted) + more,
             cap,
             held,
@@ -113,12 +119,15 @@ impl Seated {
 
     /// Writes the claim in the ledger, with the rest of `entry`.
     pub fn record(&mut self, ledger: &Ledger, entry: Entry) {
-        let Member { pager, tenant, is_in_cgroup, .. } = self.member;
-        let (expected, is_queued) = (signed(self.demand.expected), self.is_queued());
-        let entry = Entry { pager, tenant, is_in_cgroup, expected, is_queued, claim: self.claim, ..entry };
+        let Member { pager, tenant, is_in_cgroup, shared_cgroup, .. } = self.member;
+        let is_queued = self.is_queued();
+        // It may have been resized since it started.
+        let expected = signed(self.demand.expected.min(if is_queued { u64::MAX } else { self.demand.max }));
+        let entry =
+            Entry { pager, tenant, is_in_cgroup, shared_cgroup, expected, is_queued, claim: self.claim, ..entry };
         if let Some(place) = self.place.filter(|_| entry != self.entry) {
             self.entry = entry;
-            ledger.write(place, &entry);
+            ledger.write(place, entry);
         }
     }
 

@@ -21,6 +21,7 @@ const PACE: u64 = MIB;
 pub(super) struct Host {
     alive: BTreeSet<Process>,
     cgroup_spare: Option<i64>,
+    shared_spare: Option<i64>,
 }
 
 impl Surroundings for Host {
@@ -30,6 +31,10 @@ impl Surroundings for Host {
 
     fn spare(&self) -> Spare {
         Spare { host: 1 << 40, cgroup: self.cgroup_spare }
+    }
+
+    fn spare_around(&self, _: Process) -> Option<i64> {
+        self.shared_spare
     }
 
     fn ring(&self, bell: &AtomicU64) {
@@ -129,7 +134,14 @@ impl World {
         let (pager, control_page) = (self.new_process(), ControlPage::on_heap(&[]));
         let (id, member) = (
             TaskId(pager.0),
-            Member { control_page, pager, tenant: TenantId(1), floor_bytes: floor * MIB, is_in_cgroup: blade < 2 },
+            Member {
+                control_page,
+                pager,
+                tenant: TenantId(1),
+                floor_bytes: floor * MIB,
+                is_in_cgroup: blade < 2,
+                shared_cgroup: (blade < 2).into(),
+            },
         );
         let Blade { arbiter, due, .. } = &mut self.blades[blade];
         arbiter.seat(id, member.clone());
@@ -161,7 +173,11 @@ impl World {
             let chosen = self.random.random_range(0..self.blades.len());
             self.step(chosen);
             let exposure = self.pagers.iter().map(Pager::exposure).sum::<u64>();
-            assert!(exposure <= SIZE, "the tasks can have {} MiB", exposure / MIB);
+            assert!(
+                self.ledger.size().is_none_or(|size| exposure <= size),
+                "the tasks can have {} MiB",
+                exposure / MIB
+            );
         }
         for pager in &mut self.pagers {
             let has_floor = pager.member.control_page.seat().grant().cap >= pager.member.floor_bytes;
@@ -308,6 +324,67 @@ fn a_low_bidder_that_is_seen_to_stall_for_less_than_half_of_its_time_is_not_kept
     };
     let mean = (0..300).map(sample).sum::<u64>() / 300;
     assert!(mean >= 170, "{mean} MiB, of a share of 200");
+}
+
+#[test]
+fn a_floor_waits_for_a_loan_in_a_cgroup_that_tasks_share_without_their_blades() {
+    for size in [Some(SIZE), None] {
+        let mut world = World::new(0, 3);
+        world.ledger.set_size(size);
+        let play = |world: &mut World| {
+            for _ in 0..500 {
+                let used: u64 = world.pagers.iter().map(|it| it.used).sum();
+                assert!(used <= 175 * MIB, "{:?}", world.caps());
+                world.host.shared_spare = Some(signed(175 * MIB) - signed(used));
+                world.tick();
+            }
+        };
+        world.start(0, 16, 140, 140);
+        play(&mut world);
+        assert!(world.caps()[0] >= 140 && world.ledger.has_borrower_in(1), "{:?}", world.caps());
+        world.pagers[0].stopped_until = world.now + Duration::from_millis(100);
+        world.start(1, 100, 100, 100);
+        play(&mut world);
+        assert!(world.caps()[0] <= 80 && world.caps()[1] >= 100, "{:?}", world.caps());
+    }
+}
+
+#[test]
+fn only_a_floor_that_would_fit_in_a_shared_cgroup_waits_for_memory_that_does_not_come_back() {
+    for (floor, waits) in [(100, true), (1000, false)] {
+        let mut world = World::new(0, 3);
+        world.ledger.set_size(None);
+        let play = |world: &mut World| {
+            for _ in 0..500 {
+                let used: u64 = world.pagers.iter().map(|it| it.used).sum();
+                world.host.shared_spare = Some(signed(175 * MIB) - signed(used));
+                world.tick();
+            }
+        };
+        world.start(0, 16, 140, 140);
+        play(&mut world);
+        world.pagers[0].stopped_until = Time::NEVER;
+        world.start(1, floor, floor, 1);
+        play(&mut world);
+        assert_eq!(world.caps()[1] < floor, waits, "{:?}", world.caps());
+    }
+}
+
+#[test]
+fn a_job_that_has_left_the_queue_counts_for_no_more_than_its_present_maximum() {
+    let mut world = World::new(0, 1);
+    (0..2).for_each(|_| world.start(0, 10, 10, 0));
+    let mut play = |maxima: [u64; 2]| {
+        for (pager, max) in world.pagers.iter().zip(maxima) {
+            let demand = Demand { max, limit: max, expected: 300 * MIB, ..Demand::default() };
+            _ = pager.member.control_page.seat().set_demand(&demand);
+        }
+        world.blades[0].arbiter.round(world.now, PERIOD, &world.host);
+        Vec::from_iter(world.pagers.iter().map(|it| it.member.control_page.seat().may_start()))
+    };
+    assert_eq!(play([BYTES_MAX; 2]), [true, false]);
+    assert_eq!(play([200 * MIB, BYTES_MAX]), [true, false]);
+    assert_eq!(play([10 * MIB, BYTES_MAX]), [true, true]);
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn a_task_in_need_gets_its_share_from_any_bidder_and_keeps_it() {
 #[test]
 fn a_quota_is_shared_like_a_pool_of_its_own() {
     let claims = [bidder(10, 20, 9000), idle(10, 30), bidder(10, 20, 200)];
-    let quota = Group { members: vec![0, 1], limit: 50 * MIB, bound: Bound::Quota };
+    let quota = Group { members: vec![0, 1], limit: 50 * MIB, bound: Bound::Quota, is_hard: false };
     let awards = award(&claims, &[quota], 1000 * MIB);
     assert_eq!([awards[0].cap, awards[1].cap], [20 * MIB, 28 * MIB]);
     assert_eq!([awards[0].bound, awards[2].bound], [Bound::Quota, Bound::Nothing]);

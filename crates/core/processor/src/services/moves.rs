@@ -7,12 +7,13 @@ use crate::Processor;
 use crate::host::{BlockingJob, Host};
 use crate::task::Task;
 use fatewire_wire::checks::{Checks, Serial};
-use fatewire_wire::command::TaskEnd;
+use fatewire_wire::command::{NewTask, TaskEnd, TaskKind};
 use fatewire_wire::control_page::Gauge;
 use fatewire_wire::moving::Bequest;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::service::AttemptNews;
 use fatewire_wire::{Identity, LinkId, ServiceId, TaskId};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// The most characters that are kept of a pager's reason for staying.
@@ -50,6 +51,15 @@ impl Services {
     /// Whether a handover would lose the answer of `task`.
     pub fn is_departing(&self, task: TaskId) -> bool {
         self.attempts.values().any(|it| it.task == Some(task) && it.is_departing())
+    }
+
+    /// Whether `task` is a movable service's attempt, or could be the mount of one that is starting. An heir gets no second
+    /// try, so these admissions must outlast a lost majority.
+    pub fn may_be_for_heir(&self, task: &NewTask, service: Option<ServiceId>, tasks: &BTreeMap<TaskId, Task>) -> bool {
+        let is_starting = |it: &Task| it.control_page.gauge(Gauge::Pid).load(SeqCst) == 0;
+        let could_own = |it: &Attempt| it.row.tenant == task.tenant && it.serving(tasks).is_some_and(is_starting);
+        let mut movable = self.attempts.iter().filter(|(_, it)| it.row.first_pid.is_some());
+        movable.any(|(id, it)| service == Some(*id) || (task.kind == TaskKind::Mount && could_own(it)))
     }
 
     pub fn on_moved(&mut self, task: TaskId, serial: Serial, answer: Result<Bequest, String>) {

@@ -189,8 +189,10 @@ impl<'a> Case<'a> {
         let mut named = Named::default();
         while let Some((name, naming_term)) = queue.pop() {
             let is_new = named.names.insert(name);
-            let Some(pedigree) = self.find(name).and_then(|it| it.pedigree.as_ref()) else { continue };
-            named.is_any_blank |= !pedigree.knows(naming_term) || *pedigree == Pedigree::none();
+            let Some(blade @ Blade { pedigree: Some(pedigree), .. }) = self.find(name) else { continue };
+            // A rebuild's target takes its term last. Had the group gone on, its partial copy in memory would show that.
+            let is_target = self.floor.is_none() && pedigree.form == Form::Partial && blade.standing == Standing::Other;
+            named.is_any_blank |= !is_target && !pedigree.knows(naming_term) || *pedigree == Pedigree::none();
             for (term, must_know) in self.naming_terms(pedigree).filter(|_| is_new) {
                 // An earlier release did not record who else had the term.
                 named.is_any_blank |= term.is_numbered() && term.id != floor;

@@ -372,6 +372,7 @@ impl ActiveRole {
         }
 
         let view = base.uplink.view();
+        base.loader.hold_doubted(now, self.groups.doubted_regions(view), self.declaration.held());
         let processors = self.processors.owing_touches().map(|incarnation| incarnation.part).collect();
         let untold = Untold { processors, groups: &self.groups.unheard, inherited: self.groups.inherited };
         let unreported = &untold.processors;

@@ -104,6 +104,10 @@ impl Declaration {
         self.held.broken.contains_key(&region)
     }
 
+    pub fn held(&self) -> &Domain {
+        &self.held
+    }
+
     pub fn held_tasks(&self) -> impl Iterator<Item = TaskId> {
         self.held.failed.keys().copied()
     }

@@ -74,6 +74,8 @@ pub struct Loader {
     tasks: HashMap<TaskId, TaskKey, FixedState>,
     regions: BTreeMap<RegionId, Arc<RegionEntry>>,
     mappings: HashMap<MapId, Arc<MappingEntry>, FixedState>,
+    /// The regions that are held whatever the domain.
+    doubted: BTreeSet<RegionId>,
     task_slots: Slots,
     region_slots: Slots,
     arriving: BTreeMap<u64, Row>,
@@ -91,6 +93,7 @@ impl Loader {
             tasks: HashMap::default(),
             regions: BTreeMap::new(),
             mappings: HashMap::default(),
+            doubted: BTreeSet::new(),
             task_slots: Slots::new(sizes.tasks),
             region_slots: Slots::new(sizes.regions),
             arriving: BTreeMap::new(),
@@ -304,7 +307,15 @@ impl Loader {
         }
     }
 
-    /// Sets the hold bits of `domain`. If `only` is true, it also clears all other hold bits.
+    /// Holds `regions`, in place of those of the last call, beside the domain that is `held` already.
+    pub fn hold_doubted(&mut self, now: Time, regions: BTreeSet<RegionId>, held: &Domain) {
+        if regions != self.doubted {
+            self.doubted = regions;
+            self.hold(now, held, true);
+        }
+    }
+
+    /// Sets the hold bits of `domain` and of the doubted regions. If `only` is true, it also clears all other hold bits.
     pub fn hold(&mut self, now: Time, domain: &Domain, only: bool) {
         let tables = &self.tables;
         if domain.failed.len() >= LARGE_DOMAIN_TASKS {
@@ -313,7 +324,7 @@ impl Loader {
         let region = |id| self.regions.get(id).map(|entry| entry.slot);
         let arrays: [(_, Vec<_>); 3] = [
             (&tables.held_tasks, domain.failed.keys().filter_map(|id| Some(self.tasks.get(id)?.slot)).collect()),
-            (&tables.held_regions, domain.broken.keys().filter_map(region).collect()),
+            (&tables.held_regions, domain.broken.keys().chain(&self.doubted).filter_map(region).collect()),
             (&tables.hurt_regions, domain.hurt.keys().filter_map(region).collect()),
         ];
         for (bits, slots) in arrays {

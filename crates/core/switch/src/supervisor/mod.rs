@@ -265,7 +265,7 @@ impl Machine for Supervisor {
             return;
         }
         let was_dialled = match &mut self.role {
-            Role::Standby(standby) => standby.trials.handle(base, &event, io),
+            Role::Standby(standby) => standby.handle_dialled(base, &event, io),
             Role::Active(role) => role.handle_dialled(now, base, &event, io),
         };
         if was_dialled {

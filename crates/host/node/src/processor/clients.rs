@@ -378,6 +378,10 @@ impl Host for Clients {
         Ok(Watermarks::new(self.share(client, "fatewire-watermarks", Watermarks::words(extents))?, 0))
     }
 
+    fn can_keep_file(&self) -> bool {
+        self.shared_files.has_room()
+    }
+
     fn ticket(&self, task: TaskId) -> Vec<u8> {
         let mut ticket = self.authority.ticket(self.rack, task);
         ticket.relay = self.relay.clone();

@@ -37,7 +37,7 @@ const ROUNDS_IN_MEAN: u32 = 8;
 const CGROUP_PERIOD: Duration = Duration::from_secs(1);
 
 enum Order {
-    Seat { task: TaskId, control_page: ControlPage, pager: Tid, tenant: TenantId, floor_bytes: u64 },
+    Seat { task: TaskId, control_page: ControlPage, pager: Tid, tenant: TenantId, floor_bytes: u64, shared_cgroup: u32 },
     Unseat(TaskId),
     LimitLoans(TenantId, Option<u64>),
 }
@@ -47,6 +47,7 @@ pub(super) struct Pool {
     pub ledger: Ledger,
     pub file: OwnedFd,
     bell: usize,
+    memory: Arc<HostMemory>,
     orders: Sender<Order>,
     unstarted: Option<Shell>,
 }
@@ -60,12 +61,13 @@ impl Pool {
         };
         let me = identify(Tid::own_process()).context("cannot read this process's start time")?;
         let has_memory_blades = config.local().any(|it| it.kind == PartKind::Memory);
-        let host = Host { has_memory_blades, memory: HostMemory::find(), is_unlimited_until: Cell::default() };
+        let memory = Arc::new(HostMemory::find());
+        let host = Host { has_memory_blades, memory: memory.clone(), is_unlimited_until: Cell::default() };
         let bell = ledger.take_bell(me, |it| host.is_alive(it)).context("this host has too many processor blades")?;
         let arbiter = Arbiter::new(ledger.clone(), me, bell, part.rack, Some(part.capacity).filter(|it| *it > 0));
         let (orders, received) = channel();
         let unstarted = Some(Shell { arbiter, host, ledger: ledger.clone(), bell, orders: received });
-        Ok(Self { ledger, file, bell, orders, unstarted })
+        Ok(Self { ledger, file, bell, memory, orders, unstarted })
     }
 
     /// Starts the arbiter. Every task that was handed over must have been seated.
@@ -86,7 +88,10 @@ impl Pool {
 
     pub fn seat(&self, task: TaskId, control_page: ControlPage, pager: Tid, tenant: TenantId, floor_bytes: u64) {
         control_page.seat().set_sized(self.ledger.size().is_some());
-        self.order(Order::Seat { task, control_page, pager, tenant, floor_bytes });
+        let shared_cgroup =
+            self.memory.outermost_apart(pager).and_then(|(inode, _)| inode.try_into().ok()).unwrap_or(0);
+        control_page.seat().set_beside_borrower(self.ledger.has_borrower_in(shared_cgroup));
+        self.order(Order::Seat { task, control_page, pager, tenant, floor_bytes, shared_cgroup });
     }
 
     pub fn unseat(&self, task: TaskId) {
@@ -133,9 +138,14 @@ fn identify(id: Tid) -> Option<Process> {
     Some(Process(proc::start_time(id).ok()? << 32 | u64::from(id.0.cast_unsigned())))
 }
 
+#[allow(clippy::cast_possible_truncation, reason = "the id is the lower half")]
+fn id_of(process: Process) -> Tid {
+    Tid((process.0 as u32).cast_signed())
+}
+
 struct Host {
     has_memory_blades: bool,
-    memory: HostMemory,
+    memory: Arc<HostMemory>,
     /// When to look again for a limit of the blade's cgroups, if they had none.
     is_unlimited_until: Cell<Time>,
 }
@@ -160,9 +170,13 @@ impl Host {
 }
 
 impl Surroundings for Host {
-    #[allow(clippy::cast_possible_truncation, reason = "the id is the lower half")]
     fn is_alive(&self, process: Process) -> bool {
-        identify(Tid((process.0 as u32).cast_signed())) == Some(process)
+        identify(id_of(process)) == Some(process)
+    }
+
+    fn spare_around(&self, pager: Process) -> Option<i64> {
+        let (_, ceiling) = self.memory.outermost_apart(id_of(pager))?;
+        Some(ceiling.available.cast_signed() - ceiling.margin().cast_signed())
     }
 
     fn spare(&self) -> Spare {
@@ -206,11 +220,12 @@ impl Shell {
 
     fn obey(&mut self, order: Order) {
         match order {
-            Order::Seat { task, control_page, pager, tenant, floor_bytes } => {
+            Order::Seat { task, control_page, pager, tenant, floor_bytes, shared_cgroup } => {
                 let has = |own: Ceiling| self.host.memory.cgroup_ceilings(pager).iter().any(|it| it.total == own.total);
                 let is_in_cgroup = self.host.cgroup().is_some_and(has);
                 let pager = identify(pager).unwrap_or_default();
-                self.arbiter.seat(task, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup });
+                self.arbiter
+                    .seat(task, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup, shared_cgroup });
             }
             Order::Unseat(task) => self.arbiter.unseat(task),
             Order::LimitLoans(tenant, quota_bytes) => self.arbiter.limit_loans(tenant, quota_bytes),

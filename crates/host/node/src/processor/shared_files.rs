@@ -37,6 +37,10 @@ impl SharedFiles {
         self.files.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub fn has_room(&self) -> bool {
+        self.files().len() < self.most
+    }
+
     /// Makes `words` zeroed words, and returns them with the file to send to a task.
     pub fn create(&self, name: &str, words: usize) -> io::Result<(Words, Arc<OwnedFd>)> {
         let (words, file) = SharedWords::create(name, words)?;

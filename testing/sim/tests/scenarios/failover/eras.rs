@@ -3,9 +3,9 @@
 use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Flush, Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, TaskSpec};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec};
 use fatewire_wire::command::Command;
-use fatewire_wire::view::RegionState;
+use fatewire_wire::view::{PartKind, RegionState};
 
 fn has_inherited(rig: &Rig) -> bool {
     rig.view().groups.values().any(|row| row.inherited)
@@ -70,6 +70,64 @@ fn tasks_and_copies_outlive_a_cold_start_that_takes_the_switches_too() {
             assert!(it.rig.task_was_served(it.t1) && !it.is_dead(it.a) && !it.is_dead(it.b));
         });
     }
+}
+
+#[test]
+fn a_cold_start_at_the_end_of_a_drain_taints_nothing() {
+    for (step, is_target_late) in ["Stamp", "Adopt", "FinishRebuild"].map(|it| [(it, false), (it, true)]).concat() {
+        play(|it| {
+            it.complete(it.t0, Write, 0);
+            it.fault(Fault::Drain(it.b));
+            it.until(step);
+            let late = is_target_late.then(|| it.delay(it.s0, it.c));
+            it.rig.run_for(MILLISECOND / 2 * u64::from(is_target_late));
+            let outage = it.fault(Fault::PowerLoss([it.controllers(), vec![it.s0, it.s1]].concat()));
+            it.rig.run_for(SECOND);
+            late.into_iter().chain([outage]).for_each(|fault| it.lift(&fault));
+            it.rig.run_for(5 * SECOND);
+            let state = &it.rig.view().regions.values().next().unwrap().state;
+            assert_eq!(*state, RegionState::Sound, "at {step}, with a late target: {is_target_late}");
+            it.complete(it.t1, Read, 0);
+        });
+    }
+}
+
+#[test]
+fn a_region_s_sound_extent_serves_nothing_once_another_has_tainted_it() {
+    let mut rig = Rig::new(Shape { memory: 4, ..Shape::default() }, 0);
+    let region = rig.create(Class::MIRRORED, vec![0, 1 << 20], |spec| spec.spread = true).unwrap();
+    let task = rig.start_task(TaskSpec { class: Class::INDEPENDENT, ..TaskSpec::on(rig.part("proc0"), &[region]) });
+    for page in [0, 1 << 20] {
+        rig.request(task, Write, region, page);
+    }
+    rig.run_for(SECOND);
+    let row = rig.view().regions.values().next().unwrap();
+    let [first, last] = [0, row.extents.len() - 1].map(|at| &rig.view().groups[&row.extents[at].group].members);
+    let lost = last.iter().find(|it| !first.contains(it)).expect("the extents are spread");
+    let blade = rig.part(&rig.view().parts[&lost.part].name);
+    let [controllers, switches] = [PartKind::Controller, PartKind::Switch].map(|kind| rig.parts(kind));
+    let outage = Fault::PowerLoss([&controllers[..], &switches, &[blade]].concat());
+    rig.inject(&outage);
+    rig.run_for(SECOND);
+    rig.lift(&outage);
+
+    let is_tainted = |rig: &Rig| rig.view().regions.values().all(|row| row.state != RegionState::Sound);
+    rig.require("the taint", is_tainted);
+    let deaf = Fault::Cut(controllers, switches);
+    rig.inject(&deaf);
+    rig.request(task, Write, region, 0);
+    rig.run_for(20 * MILLISECOND);
+    rig.lift(&deaf);
+    rig.require("an answer", |rig| rig.task_idle(task));
+    assert!(!rig.last_was_served(task));
+
+    rig.command(Command::Untaint(rig.region_name(region))).unwrap();
+    rig.run_for(SECOND);
+    let reader = rig.start_task(TaskSpec::on(rig.part("proc1"), &[region]));
+    rig.request(reader, Read, region, 0);
+    rig.run_for(SECOND);
+    assert!(rig.task_idle(reader) && rig.task_was_served(reader));
+    assert_eq!(rig.finish().tally.broken(), []);
 }
 
 #[test]

@@ -32,15 +32,19 @@ impl Tracer {
         if paces.last_look.is_none_or(|when| when.elapsed() > PERIOD) {
             paces.last_look = Some(Instant::now());
             self.meet_newcomers();
-            if steering.tally().drawn() > 0 {
-                let small =
-                    self.census.threads.iter().filter(|(_, thread)| thread.small.is_some() && thread.leads_process);
-                small.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.collect(id));
-            }
+            self.collect_all();
         }
         let is_held = self.control.frozen || self.control.dying || !self.control.gate().paces.broadcasts.is_empty();
         steering.tally().hold(Holder::Pager, is_held);
         self.renew_allowance();
+    }
+
+    /// Charges what the small processes have drawn to each of them.
+    pub(in crate::trace) fn collect_all(&mut self) {
+        if self.control.steering().is_some_and(|steering| steering.tally().drawn() > 0) {
+            let small = self.census.threads.iter().filter(|(_, thread)| thread.small.is_some() && thread.leads_process);
+            small.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.collect(id));
+        }
     }
 
     /// Charges what has been drawn, and lets small processes draw the rest of their share.

@@ -24,6 +24,8 @@ use crate::trace::thread::{Phase, Thread};
 
 /// A list with more robust mutexes than this is not walked at every stop. It stays local from then on.
 const WALKED_MAX: usize = 16;
+/// The only length that `set_robust_list` accepts.
+const LIST_HEAD_BYTES: u64 = 24;
 /// The longest wait for a page that may never come, such as a guard page, or one whose evictor has been killed.
 const WAIT_MAX: Duration = Duration::from_secs(10);
 
@@ -85,6 +87,15 @@ impl Tracer {
         }
         self.census.thread(id).keeping.until_resumed = Some(pages);
         Ok(())
+    }
+
+    /// Handles the entry to `set_robust_list`. A small process's lists are found when it is paged.
+    pub(in crate::trace) fn enter_new_robust_list(&mut self, id: Tid) -> Handled {
+        let call = id.registers()?;
+        if let Some(space) = self.census.space(id).filter(|_| call.rsi == LIST_HEAD_BYTES) {
+            space.note_robust_list(id, call.rdi);
+        }
+        self.resume(id, Resume::Run(0))
     }
 
     /// Ends [`Tracer::keep_robust_list`] for a thread that has just been resumed, unless it is dying.

@@ -128,6 +128,20 @@ fn a_region_is_in_doubt_unless_everyone_named_has_kept_its_copy() {
 }
 
 #[test]
+fn a_rebuild_s_target_that_has_yet_to_take_its_term_puts_no_region_in_doubt() {
+    let partial = |copy: &Pedigree| Pedigree { form: Form::Partial, ..copy.clone() };
+    let (old, blank) = (first("AB"), Pedigree::default());
+    let ending = then(&old, 2, "ABC", true, 0);
+    let with_target = |target| judge(None, "AB", None, [Some(&ending), Some(&ending), Some(&target)]);
+    assert_eq!(with_target(partial(&old)), "serve AB, tell C");
+    assert_eq!(with_target(partial(&blank)), "serve AB");
+    assert_eq!(with_target(Pedigree::none()), "doubt BA");
+    // It may have gone on without them, lost its copy, and been given another.
+    assert_eq!(with_target(partial(&then(&ending, 3, "C", true, 1))), "doubt BA");
+    assert_eq!(with_target(partial(&then(&old, 4, "D", false, 1))), "doubt BA");
+}
+
+#[test]
 fn the_copies_of_an_earlier_release_keep_their_order() {
     let (floor, blank) = (numbered(40, 9), Pedigree::default());
     assert_eq!(volume(&floor, "AB", [Some(&floor), Some(&numbered(40, 11)), None]), "serve BA");

@@ -31,8 +31,8 @@ const REPORTS_LAG: Duration = crate::pipeline::ROUND.saturating_mul(2);
 /// How much longer a stalled blade lives if a takeover may save it.
 const TAKEOVER_ALLOWANCE: Duration = Duration::from_secs(3);
 
-/// A stall that begins this soon after a takeover for pages is the one that caused it. Only a switch that serves meets it, so the
-/// other switch's trials prove nothing.
+/// A stall that begins this soon after a takeover for pages is the one that caused it, if trials do not show it. Only a switch
+/// that serves meets it, so the other switch's trials prove nothing.
 const SAME_STALL_WITHIN: Duration = Duration::from_secs(10);
 
 /// A ranking takes several passes over the rack's rows, so it stands for this long.
@@ -74,7 +74,9 @@ impl Judge {
         self.patience = congestion.is_suspected().then(|| congestion.patience());
         for index in 0..table.rows.len() {
             let (row, wait) = (&table.rows[index], table.rows[index].waits.longest());
-            if table.is_stall(row, wait) && table.clock < self.shared_until + wait {
+            // A stall that fails this switch's trials would fail the standby's too, if they shared it.
+            let eludes_trials = !matches!(row.proof, Proof::Failed(_));
+            if eludes_trials && table.is_stall(row, wait) && table.clock < self.shared_until + wait {
                 table.rows[index].standby = row.standby.map(|_| Proof::Failed(Lack::Pages));
             }
         }

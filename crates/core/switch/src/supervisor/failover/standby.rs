@@ -9,11 +9,12 @@
 use crate::Mail;
 use crate::supervisor::Base;
 use crate::supervisor::detector::trials::Trials;
+use crate::supervisor::detector::watch::is_blade;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::switch::{Condition, Opinion, Path, Renewal, ToSwitch};
+use fatewire_wire::switch::{Condition, Opinion, Path, Proof, Renewal, ToSwitch};
 use fatewire_wire::view::{Detect, PartKind, PartState};
-use fatewire_wire::{Incarnation, Io, LinkId, SwitchEpoch, Time, Timing};
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, PipelineId, SwitchEpoch, Time, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -90,6 +91,16 @@ pub struct Standby {
     /// replicas (index 1).
     opinion_at: [Time; 2],
     pub trials: Trials,
+    /// Trials of the live blades, and until when a dead one's question keeps them going. They are no part of an opinion, which
+    /// needs fresh results.
+    blade_trials: (Trials, Time),
+}
+
+/// A data lane of each blade that answers this switch's heartbeats.
+fn blade_lanes(base: &Base) -> impl Iterator<Item = (Incarnation, Lane)> {
+    let view = base.uplink.view();
+    let blades = base.watch.answering(view).filter(|it| is_blade(&view.parts[&it.part]));
+    blades.map(|blade| (blade, Lane::Data(PipelineId(0))))
 }
 
 impl Standby {
@@ -184,7 +195,14 @@ impl Standby {
     /// Unless that would lose nothing, none follows, and the blade would only die again.
     pub fn lets_restart(&mut self, now: Time, base: &Base) -> bool {
         self.keep_probing(now, base.watch.clock());
-        base.uplink.majority_is_quick(now) && self.hears_as_much(base)
+        self.blade_trials.1 = now + PROBING_LASTS;
+        let has_passed = |(blade, _)| self.blade_trials.0.proof(blade) == Proof::Passed;
+        base.uplink.majority_is_quick(now) && self.hears_as_much(base) && blade_lanes(base).all(has_passed)
+    }
+
+    /// Handles `event` if it is on a link that the standby has dialled, and returns whether it was.
+    pub fn handle_dialled(&mut self, base: &Base, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
+        self.trials.handle(base, event, io) || self.blade_trials.0.handle(base, event, io)
     }
 
     /// What the standby has received from the switch that its rows name as active.
@@ -320,6 +338,8 @@ impl Standby {
             }
         }
         self.trials.tick(base, self.contact.as_ref().map_or(&[], |contact| &contact.renewal.trials), io);
+        let lanes: Vec<_> = if now < self.blade_trials.1 { blade_lanes(base).collect() } else { Vec::new() };
+        self.blade_trials.0.tick(base, &lanes, io);
         due.min(self.probe(now, base, io)).min(self.ask(now, base))
     }
 }
