@@ -12,11 +12,11 @@ LOSSES = "Lost data and wrong answers"
 # The folders of testing/regressions under each heading. A script marked `loss` comes under the first instead.
 HEADINGS = {
     LOSSES: "",
-    "Failures and links": "controller deaths fate history library links",
-    "Memory and programs": "gate idle memory outside pager shmem tracer",
+    "Failures and links": "controller deaths fate fleet history library links record size",
+    "Memory and programs": "gate idle memory outside paged pager pool shmem stock tracer",
     "Containers": "containers",
-    "Storage and backups": "backups clients mounts storage",
-    "Services and commands": "operator services",
+    "Storage and backups": "backups client clients disk mounts recover storage",
+    "Services and commands": "move operator ops report services use",
 }
 
 

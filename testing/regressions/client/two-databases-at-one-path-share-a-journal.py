@@ -1,0 +1,66 @@
+# variants: MODE=wal
+"""Two tasks map two different SQLite volumes at the same PATH. A query in one replaces its rows with the other's, for good. Nothing fails.
+
+Promise (docs/storage.md, `run --map`): the file is shown "to that task's processes only", and the rack refuses SQLite its locks where its
+journal would be the wrong one. Jobs that each map their own database at one path are plain use of that.
+
+Both keep their journals in the same file beside PATH. While the first is in a transaction, the second finds a journal and no lock on its
+own database, takes it for a crashed writer's, and plays it back.
+
+Cause (read, and borne out by the control): crates/core/control-state/src/journals.rs:35-46 compares a place only with the record of the
+same region. It does not ask whether another region has a journal in that place.
+
+MODE=wal has both in WAL mode, and the first merely open after a commit. CONTROL=1 gives each task its own path."""
+# id: client-8 at 27a980e6
+# expected to fail: Two tasks map different SQLite volumes at one PATH. A mere `select` in one replaces its rows with the other's, for good.
+# loss: lost data
+
+import sqlite3
+import subprocess
+import sys
+
+from harness import CONTROL, MODE, PIPED, Rack, main, need
+
+WRITER = """
+import sqlite3, sys
+db = sqlite3.connect(sys.argv[1], isolation_level=None)
+db.executescript("pragma cache_size = 5; begin; update rows set padding = randomblob(3000);" + sys.argv[2])
+print("up", flush=True)
+input()
+"""
+FILL = """
+pragma journal_mode = {mode};
+create table rows (id integer primary key, owner, padding);
+with recursive ids(id) as (select 1 union all select id + 1 from ids where id < 200)
+insert into rows select id, '{owner}', zeroblob(3000) from ids;
+"""
+
+
+def test():
+    with Rack("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1) as rack:
+        paths = {"alice": "db", "bob": "db2" if CONTROL else "db"}
+
+        def job(owner, *command):
+            return "run", "--local", "64MiB", "--map", f"{owner}:{paths[owner]}", "--", *command
+
+        def ask_bob():
+            return rack.attempt(*job("bob", "sqlite3", paths["bob"], "select owner, count(*) from rows group by 1"), cwd=rack.root)
+
+        for owner, path in paths.items():
+            rack("volume", "create", owner, "--size", "16MiB")
+            seed = sqlite3.connect(rack.path(owner))
+            seed.executescript(FILL.format(mode=MODE or "delete", owner=owner)), seed.close()
+            rack(*job(owner, "dd", f"if={owner}", f"of={path}", "bs=4096", "conv=notrunc,fsync"), cwd=rack.root)
+        need(ask_bob().stdout.strip() == "bob|200", "the second database is not as it was made")
+
+        command = job("alice", sys.executable, "-c", WRITER, paths["alice"], "commit" if MODE else "")
+        alice = rack.launch(*rack.argv(*command), cwd=rack.root, **PIPED | {"stdin": subprocess.PIPE})
+        need(alice.stdout.readline() == "up\n", "the first job did not begin")
+        meanwhile = ask_bob()
+        alice.communicate("\n", timeout=30)
+        found = ask_bob()
+        is_wrong = found.stdout.split() != ["bob|200"] or meanwhile.returncode == 0 and meanwhile.stdout.split() != ["bob|200"]
+        return is_wrong, f"bob's volume had bob|200; it gave {meanwhile.stdout.split()} beside alice's job, and {found.stdout.split()} afterwards"
+
+
+main(test)

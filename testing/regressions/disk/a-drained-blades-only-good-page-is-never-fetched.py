@@ -1,0 +1,48 @@
+"""If no member can read some page, a dead blade's copy is kept until it returns, "and the volume then moves back to it to recover the
+page" (docs/operations.md, "Rebuilds"). Service resumes by itself, and nothing waits without saying why (promise 10).
+
+One bit has flipped on r0-disk0. The operator drains r0-disk1, which crashes and is started again during the drain. The new copy gets
+that page as corrupt. r0-disk1 is live and has the page, but is never asked. The volume is `healthy` with no note, and reading the page
+fails. `drain` waits, and gives up after a minute with a pointer to `status`, which blames a lack of room.
+`undrain` would cure it, but nothing says so.
+
+Cause (read, and `undrain` confirms it): `need` (crates/core/control-state/src/rebuild.rs:131) returns only to a former member that is not drained.
+
+CONTROL=1 leaves the crash out.
+"""
+# id: disk-8 at 27a980e6
+# expected to fail: A page stays unreadable under `healthy`, while a live blade has it. The drain stalls, and `status` blames room.
+
+import os
+import time
+
+from bad_disks import DiskRack, fill, page
+from harness import CONTROL, PAGE, main, say, wait
+from harness.disks import connect, read
+
+PAGES, BAD = 2048, 2000
+
+
+def test():
+    with DiskRack("--memory", 2, "--storage", 3) as rack:
+        rack.spec('[class.paced]\nextends = "mirrored"\nrebuild_rate = "2MiB/s"\n')
+        rack("volume", "create", "v", "--size", "16MiB", "--fate", "paced", "--on", "r0-disk0,r0-disk1")
+        disk = connect(rack.export("v")[0])
+        fill(disk, PAGES)
+        disk.flush()
+        with (rack.folder("r0-disk0") / "pages").open("r+b") as file:
+            os.pwrite(file.fileno(), b"?", file.read().index(page(BAD)) + 1)
+            os.fsync(file.fileno())
+        rack("drain", "--no-wait", "r0-disk1")
+        time.sleep(1)
+        if not CONTROL:
+            rack.kill("r0-disk1")
+            rack.start("r0-disk1")
+        drain = rack.attempt("drain", "r0-disk1")
+        say(drain.returncode, (drain.stdout + drain.stderr).splitlines()[-1:])
+        is_read = wait(lambda: read(disk, PAGE, BAD * PAGE) == page(BAD), 10)
+        volume, line = rack.volume("v"), rack("status").splitlines()[0]
+        return not is_read, f"the page can be read: {bool(is_read)}; the volume is {volume['state']}, its note is {volume['cause']}, and `status` says: {line}"
+
+
+main(test)

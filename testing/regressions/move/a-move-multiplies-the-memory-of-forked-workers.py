@@ -1,0 +1,47 @@
+"""A sleeping server has 60 forked workers, which share 40 MiB, under `--local 128MiB --memory-max 256MiB`. A move must keep it within both, or be refused.
+
+Promise: docs/local-memory.md, a page that is shared since a fork is charged and stored once; docs/moving.md, memory and limits are the same after a move.
+Cause (read): emptying gives up after 100 ms without progress (crates/access/pager/src/supervise/emptying.rs:23), and a shared page falls from the count only once its last
+process has let it go. CRIU then saves what is left once for each process, the pager copies those images twice, and the heir's workers no longer share them.
+
+CONTROL=1 has one worker."""
+# id: move-12 at 27a980e6
+# expected to fail: Sixty forked workers sharing 40 MiB take 790 MiB under a 128 MiB cap, and `--memory-max` ends the task.
+# loss: lost data
+# one way: a movable service is always traced
+
+import time
+
+from harness import CONTROL, MIB, PIPED, Rack, finish, main, own_network, read_proc, say, until
+from moves.hosts import descendants
+from moves.servers import CLASS, use_criu
+
+
+def local_mib(rack):
+    processes = (it for blade in ("r0-proc0", "r0-proc1") for it in descendants(rack.pid(blade)))
+    return sum(int(line.split()[1]) for it in processes for line in read_proc(it, "smaps_rollup").splitlines() if line.startswith("Pss_Anon")) >> 10
+
+
+def test():
+    with Rack("--processors", 2, "--memory", 2, "--pipelines", 1) as rack:
+        rack.spec(CLASS)
+        options = "--name", "it", "--fate", "svc", "--local", "128MiB", "--memory-max", "256MiB"
+        rack("run", "--detach", *options, "--", rack.build("workers.c"), 1 if CONTROL else 60, cwd=rack.root)
+        until("its start", lambda: "started" in rack("logs", "it"))
+
+        def held_mib():
+            time.sleep(3)
+            return (lambda it: (it["local_bytes"] or 0) + (it["remote_bytes"] or 0))(rack.task("it")) // MIB
+
+        before, peak, move = held_mib(), 0, rack.launch(*rack.argv("move", "it"), **PIPED)
+        while move.poll() is None:
+            peak = max(peak, local_mib(rack))
+            time.sleep(0.05)
+        say(finish(move, 1))
+        after, log = held_mib(), rack("logs", "it").splitlines()
+        return len(log) > 1 or peak > 256 or after > 2 * before, f"it held {before} MiB before, {peak} MiB locally in the move, and {after} MiB after; its log is {log}"
+
+
+use_criu()
+own_network()
+main(test)

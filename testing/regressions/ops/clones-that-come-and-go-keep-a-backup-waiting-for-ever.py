@@ -1,0 +1,46 @@
+"""`backup` must give up a volume that does not serve after 45 s, and save the rest, while its tenant makes and deletes clones.
+
+Promise: if a volume "does not serve ... for 45 s", `backup` "saves the rest, names the volume and the cause, and exits with 1"
+(docs/backups.md).
+
+A build farm clones a volume for each job, and deletes the clone ten seconds later. Another of its volumes has one copy, whose
+blade is down. `backup` then never ends, names no volume, and saves nothing of any tenant.
+
+Cause (read): deleting any of the cut's volumes drops the whole cut (crates/core/control-state/src/regions.rs, `delete`), and
+crates/fatewire/src/backup/volumes.rs:101 orders a new one. The 45 s belong to one cut
+(crates/core/switch/src/supervisor/cuts.rs:185), so they begin again each time.
+
+CONTROL=1 deletes no clone."""
+# id: ops-8 at 27a980e6
+# expected to fail: `backup` still waits after 100 s, and saves nothing.
+
+import time
+
+from harness import CONTROL, PIPED, Rack, main
+
+SHAPE = "--processors", 2, "--memory", 2, "--storage", 3, "--pipelines", 1
+SECONDS = 100
+
+
+def test():
+    with Rack(*SHAPE) as rack:
+        rack.spec("[class.single]\nreplicas = 1\n")
+        create = "volume", "create", "--size", "8MiB", "--tenant"
+        rack(*create, "ci", "base", "--on", "r0-disk0,r0-disk1")
+        rack(*create, "ci", "scratch", "--fate", "single", "--on", "r0-disk2")
+        rack(*create, "shop", "orders", "--on", "r0-disk0,r0-disk1")
+        rack("volume", "clone", "base", "job0", "--tenant", "ci")
+        rack.kill("r0-disk2")
+
+        backup, began = rack.launch(*rack.argv("backup", rack.root / "saved"), **PIPED), time.monotonic()
+        for job in range(SECONDS // 10):
+            time.sleep(10)
+            if backup.poll() is not None:
+                return False, f"backup ended within {time.monotonic() - began:.0f} s: {backup.stdout.read().splitlines()[-2]}"
+            rack("volume", "clone", "base", f"job{job + 1}", "--tenant", "ci")
+            if not CONTROL:
+                rack("volume", "delete", f"job{job}", "--tenant", "ci")
+        return True, f"after {SECONDS} s backup still waits, and has a manifest: {(rack.root / 'saved/manifest').exists()}"
+
+
+main(test)

@@ -1,0 +1,37 @@
+"""A batch job with `--cpu-weight 1` has 540 MiB of a pool of 600, and the cores are busy. It gets a SIGTERM, and another task grows to 540 MiB.
+The two together must stay within the pool. CONTROL=1 gives the job no weight.
+
+The promise (docs/pool.md): "Memory is granted only once its last holder has really given it back."
+
+The cause, by reading: the pager stops counting a process's pages, and its seat is freed with its connection (core/processor/src/resize.rs:94),
+without waiting for the kernel to have torn the address space down. That work runs at the task's weight, so it can take seconds.
+"""
+# id: pool-12 at 27a980e6
+# expected to fail: A dying task's loan is granted before it is free: 1,097 MiB in 600.
+# race: the other task must grow faster than the kernel frees the job's pages
+
+import os
+
+from harness import CONTROL, main, need, wait
+from pooled import grow, holder, pooled_rack, weighed
+
+
+def test():
+    with pooled_rack("600MiB") as rack, weighed(rack) as scale:
+        for _ in range(4):
+            job = holder(rack, "job", "16MiB..", "text", *["--cpu-weight", 1] * (not CONTROL))
+            need(grow(job, 540) is None, "the job was ended")
+            other = holder(rack, "other", "16MiB..", "text")
+            spinners = [rack.launch("sh", "-c", "while :; do :; done") for _ in range(2 * len(os.sched_getaffinity(0)))]
+            job.terminate()
+            need(grow(other, 540) is None, "the other task was ended")
+            for process in *spinners, other, job:
+                process.kill()
+                process.wait()
+            need(wait(lambda: scale.mib() < 20 and not rack.json("pool")["tasks"]), "the tasks did not end")
+            if scale.peak > 660:
+                break
+        return scale.peak > 660, f"the tasks had {scale.peak} MiB in a pool of 600"
+
+
+main(test)

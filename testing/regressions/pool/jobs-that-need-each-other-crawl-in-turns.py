@@ -1,0 +1,43 @@
+"""Two batch jobs of 100 MiB pass work to each other through FIFOs, beside a third job, on one busy core and in a pool of 200 MiB.
+With ranges they must do at least a quarter of the rounds that they do under fixed caps of their shares. CONTROL=1 has fixed caps both times.
+
+The promises: "a task that stalls has about its share on average" (docs/pool.md), and in a short pool a batch job "can take up to twice as
+long" as under a fixed cap of its share (docs/known-issues.md).
+
+`fatewire pool` shows the pair below its share, and mostly limited by `turn`, for the whole run, while the third job keeps 109 MiB.
+
+The cause, by reading: a job that waits for its turn (paging/src/fault/turns.rs:147) leaves its partner idle on the FIFO. The partner's lag then
+fades (pool/src/arbiter/lag.rs:38), so neither is ever in need. Each waits for a turn that never comes whenever it has the token.
+"""
+# id: pool-13 at 27a980e6
+# expected to fail: Two jobs joined by FIFOs run 16 times slower than under fixed caps. K57 admits twice.
+# timing: it compares two rates
+
+import os
+
+from harness import CONTROL, finish, main, need
+from pooled import pooled_rack
+
+SECONDS = 25
+
+
+def rounds(cap):
+    with pooled_rack("200MiB") as rack:
+        relay, tenant = rack.build("relay.c"), rack.build("tenant.c")
+        for name in "ab":
+            os.mkfifo(rack.root / name)
+        rack.launch("sh", "-c", "while :; do :; done")
+        pair = [rack.run(cap, relay, "a", "b", SECONDS, "first"), rack.run(cap, relay, "b", "a", SECONDS)]
+        rack.run(cap, tenant, 100, SECONDS + 60, 2)
+        ends = [finish(run, SECONDS + 45) for run in pair]
+        need(all(status == 0 for status, _ in ends), f"the jobs gave {ends}")
+        return int(ends[0][1].split()[-1])
+
+
+def test():
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    fixed, pooled = rounds("64MiB"), rounds("64MiB" if CONTROL else "16MiB..")
+    return pooled * 4 < fixed, f"the pair did {fixed} rounds under fixed caps, and then {pooled}"
+
+
+main(test)

@@ -1,0 +1,48 @@
+"""A part that is declared dead while it runs rejoins by itself (docs/failures.md), however often that happens.
+
+A memory blade that keeps its pages starts afresh in the same process. Each time, it leaves open the links on which it asked the two
+switches whether it might restart, and they keep their ends. So the blade and both switches lose up to two descriptors at each death, for good.
+Here the blade may have 128, so that its end comes within a minute. It then stays `dead` while its process runs.
+
+Cause (read; `ss` shows the links): `Departure::handle` (crates/core/uplink/src/departure.rs:32) forgets an answered link without closing it, and
+`ControlLane::restart` (crates/core/blade/src/control_lane.rs:119-121) drops the `Departure` with its other links. Only `exec` used to close them.
+
+CONTROL=1 has a blade without pages, which restarts by `exec`.
+"""
+# id: record-2 at 27a980e6
+# expected to fail: Each restart in place leaks up to two sockets in a memory blade, and one in each switch. With 128 descriptors it stays dead after about 70 deaths.
+
+import os
+import resource
+from pathlib import Path
+
+from harness import CONTROL, MIB, Rack, main, wait
+from harness.disks import connect
+from harness.namespaces import is_healthy
+
+BLADE, DEATHS, LIMIT = "r0-mem1", 150, 128
+
+
+def descriptors(rack, part):
+    return len(list(Path(f"/proc/{rack.pid(part)}/fd").iterdir()))
+
+
+def test():
+    with Rack("--memory", 2, "--storage", 0, "--processors", 1, "--pipelines", 2) as rack:
+        if not CONTROL:
+            rack("region", "create", "r", "--size", "1MiB")
+            connect(rack.export("r")[0]).pwrite(os.urandom(MIB), 0)
+        parts = [BLADE, "r0-switch0", "r0-switch1"]
+        resource.prlimit(rack.pid(BLADE), resource.RLIMIT_NOFILE, (LIMIT, LIMIT))
+        before = [descriptors(rack, part) for part in parts]
+        for death in range(1, DEATHS + 1):
+            epoch = rack.part(BLADE)["epoch"]
+            rack("declare-dead", BLADE)
+            if not (is_back := wait(lambda: rack.part(BLADE)["epoch"] > epoch and is_healthy(rack.status()), 30, 0.02)):
+                break
+        counts = f"the descriptors of {parts} went from {before} to {[descriptors(rack, part) for part in parts]}"
+        outcome = "the rack is whole" if is_back else f"the rack is not whole after 30 s, and {BLADE} is {rack.part(BLADE)['state']}"
+        return not is_back, f"after {death} deaths {outcome}; {counts}"
+
+
+main(test)

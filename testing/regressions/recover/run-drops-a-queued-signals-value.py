@@ -1,0 +1,43 @@
+"""`run` forwards a `sigqueue` as a plain `kill`, so the program reads the value 0 where 42 was sent.
+
+Promises: docs/run.md ("Signals sent to `run` go on to the first process"), and that an unmodified program gives its native answers.
+Neither that page nor docs/compatibility.md says that the value is lost.
+
+Cause (read): `forward` (access/pager/src/process_tree/signals.rs:18 and 65) keeps only the number and the sender, and sends a plain signal.
+
+CONTROL=1 runs the program natively.
+"""
+# id: recover-5 at 27a980e6
+# expected to fail: A `sigqueue` value arrives as 0 (K16).
+# loss: wrong answer
+
+import ctypes
+import signal
+
+from forgetting import SMALL
+from harness import CONTROL, PIPED, Rack, finish, main, need, sh
+
+PROGRAM = r"""
+#include <signal.h>
+#include <stdio.h>
+int main(void) {
+    sigset_t set; siginfo_t info;
+    sigemptyset(&set), sigaddset(&set, SIGRTMIN + 1), sigprocmask(SIG_BLOCK, &set, 0);
+    puts("ready"), fflush(stdout);
+    sigwaitinfo(&set, &info);
+    printf("%s %d\n", info.si_code == SI_QUEUE ? "queued" : "plain", info.si_value.sival_int);
+}
+"""
+
+
+def test():
+    with Rack(*SMALL) as rack:
+        sh("gcc", "-x", "c", "-", "-o", rack.path("waiter"), input=PROGRAM)
+        waiter = rack.launch(*([] if CONTROL else rack.argv("run", "--local", "64MiB", "--")), rack.path("waiter"), **PIPED)
+        need(waiter.stdout.readline() == "ready\n", "the program did not start")
+        ctypes.CDLL(None).sigqueue(waiter.pid, signal.SIGRTMIN + 1, ctypes.c_long(42))
+        ended = finish(waiter, 10)
+        return ended != (0, "queued 42"), f"the program ended with {ended}"
+
+
+main(test)

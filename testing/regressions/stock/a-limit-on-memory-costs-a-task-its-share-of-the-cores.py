@@ -1,0 +1,40 @@
+"""Under cgroup v2, two services each have a busy process for each core. One has `--memory-max` and no weight, and the other has
+`--cpu-weight 100`. On two cores the first should get twice the time of the second, and gets the same. CONTROL=1 gives the first no `--memory-max`.
+
+    testing/guest/guest -- env PYTHONPATH=$PWD/testing FATEWIRE=$FATEWIRE CONTROL=0 /usr/bin/python3 -B \\
+        $FOLDER/stock-7-a-limit-on-memory-costs-a-task-its-share-of-the-cores.py
+
+Promise (docs/sizing.md): a task without a weight counts as 100 for each busy thread.
+
+Cause (read): once `cpu` is enabled for the home cgroup, the cgroup that crates/host/sys/src/cgroup/task.rs:51 makes for a limit on
+memory has the kernel's default weight of 100 for all its threads. Only `fatewire-rest` gets 100 for each core (line 185).
+"""
+# id: stock-7 at 27a980e6
+# expected to fail: A task with `--memory-max` and no weight counts as 100 in all, and not for each thread. On two cores it got 1.0 times a rival's time, against 1.98.
+
+import os
+import time
+
+from harness import CONTROL, children, main, read_proc, until
+from swapping import rack_in_a_unit
+
+CORES = os.cpu_count()
+SPIN = f"for _ in $(seq {CORES}); do while :; do :; done & done; echo ready; wait"
+
+
+def test():
+    with rack_in_a_unit() as rack:
+        for name, options in ("weighted", ["--cpu-weight", 100]), ("plain", [] if CONTROL else ["--memory-max", "256MiB"]):
+            rack("run", "--detach", "--local", "64MiB", "--name", name, *options, "--", "sh", "-c", f"until [ -e {rack.path('go')} ]; do sleep 0.1; done; {SPIN}")
+        pids = [rack.task(name)["pid"] for name in ("plain", "weighted")]
+        (rack.root / "go").touch()
+        until("the loops", lambda: all("ready" in rack("logs", name) for name in ("plain", "weighted")))
+        spent = lambda: [sum(int(read_proc(it, "schedstat").split()[0]) for it in children(pid)) for pid in pids]
+        before = spent()
+        time.sleep(3)
+        plain, weighted = (new - old for old, new in zip(before, spent(), strict=True))
+        ratio = plain / weighted
+        return ratio < (CORES + 1) / 2, f"with {CORES} busy processes each, the task without a weight got {ratio:.2f} times the other's time"
+
+
+main(test)

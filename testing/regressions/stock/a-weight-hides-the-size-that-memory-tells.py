@@ -1,0 +1,35 @@
+# variants: MODE=neighbour
+"""Under cgroup v2, a service with `--memory 64MiB --cpu-weight 50` finds no limit in its cgroup, so a JVM plans for the whole host.
+With MODE=neighbour it has only `--memory`, and loses that when another task starts with `--memory-max`. CONTROL=1 gives neither option.
+
+    testing/guest/guest -- env PYTHONPATH=$PWD/testing FATEWIRE=$FATEWIRE CONTROL=0 /usr/bin/python3 -B \\
+        $FOLDER/stock-6-a-weight-hides-the-size-that-memory-tells.py
+
+Promise (docs/sizing.md, "Runtimes that size themselves"): the program reads `--memory` as the limit of its memory cgroup.
+
+Cause (read): the figure covers the file of the cgroup in which the task starts. crates/access/pager/src/supervise/mod.rs:177 covers the
+new one only with `--memory-max`, but in the unified hierarchy a weight moves the program too, and so does another task's
+`enable` (crates/host/sys/src/cgroup/task.rs:179).
+"""
+# id: stock-6 at 27a980e6
+# expected to fail: The program cannot read the size that `--memory` gave.
+
+from harness import CONTROL, MIB, MODE, main, until
+from swapping import rack_in_a_unit
+
+LOOK = """until [ -e "$0" ]; do sleep 0.1; done; own=$(cut -d: -f3 /proc/self/cgroup)
+echo "found $(cat /sys/fs/cgroup$own/memory.max 2>&1) in $own"; exec sleep 999"""
+
+
+def test():
+    with rack_in_a_unit() as rack:
+        start = "run", "--detach", "--local", "16MiB", "--name"
+        weight = [] if CONTROL or MODE else ["--cpu-weight", 50]
+        rack(*start, "app", "--memory", "64MiB", *weight, "--", "sh", "-c", LOOK, rack.path("go"))
+        rack(*start, "other", *(["--memory-max", "256MiB"] if MODE and not CONTROL else []), "--", "sleep", 999)
+        (rack.root / "go").touch()
+        said = until("its look", lambda: [it for it in rack("logs", "app").splitlines() if "found" in it])[0]
+        return f"found {64 * MIB} " not in said, f"it {said}"
+
+
+main(test)
