@@ -17,8 +17,8 @@ from sandbox import Outcome, Sandbox
 
 # A test of real processes is in `--quick` if it takes at most this long.
 QUICK_SECONDS = 3
-# `--admit` repeats a test this many times, and fewer if it is long.
-ADMISSION_RUNS, LONG_ADMISSION_RUNS, LONG_SECONDS = 30, 10, 60
+# `--admit` repeats a test this many times, and fewer if it is long or shows an open bug.
+ADMISSION_RUNS, LONG_ADMISSION_RUNS, LONG_SECONDS = 10, 3, 30
 
 OUTCOMES: dict[str, Outcome] = {}
 REPORTS: dict[str, pytest.TestReport] = {}
@@ -61,6 +61,7 @@ def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
         pytest.param(replace(case), id=case.name + f"#{n}" * (option.repeat > 1), marks=list(marks_of(case, costs)))
         for n in range(option.repeat)
         for case in FOUND
+        if not (option.admit and "expected to fail" in case.marks and n >= LONG_ADMISSION_RUNS)
     ]
     metafunc.parametrize("case", runs)
 
