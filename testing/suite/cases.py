@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-MARKS = "expected to fail(?: when (?:un)?traced)?|race|variants|alone|timing|(?:un)?traced only|both ways|one way"
+MARKS = "expected to fail(?: when (?:un)?traced)?|race|variants|alone|timing|(?:un)?traced only|both ways|one way|guest only"
 IMPORT = r"^\s*(?:from|import) (?:regressions\.\w+\.)?(\w+)"
 
 
@@ -56,6 +56,8 @@ def scripts(folder: Path, binary: str) -> Iterator[Case]:
         marks = dict(re.findall(rf"^# ({MARKS}): (.+)$", text, re.MULTILINE))
         if os.environ.get("CONTROL") == "1":
             marks = {mark: reason for mark, reason in marks.items() if not mark.startswith("expected to fail")}
+        if "guest only" in marks:
+            marks["ignored"] = f"it runs only under testing/guest/guest: {marks['guest only']}"
         name = str(file.relative_to(folder).with_suffix(""))
         for variant in ["", *marks.get("variants", "").split()]:
             env = {"FATEWIRE": os.environ.get("FATEWIRE", binary), "FATEWIRE_SRC": str(ROOT)}

@@ -15,7 +15,22 @@ CONTROL=1 moves it with 100 clients and no fault."""
 import resource
 import time
 
-from harness import CONTROL, MODE, PIPED, Rack, finish, has_exited, main, need, own_network, pause, read_proc, say, sh, until
+from harness import (
+    CONTROL,
+    MODE,
+    PIPED,
+    Rack,
+    finish,
+    has_exited,
+    main,
+    need,
+    own_network,
+    pause,
+    read_proc,
+    say,
+    sh,
+    until,
+)
 from moves.servers import CLASS, PORT, Connection, Redis, use_criu
 
 

@@ -31,7 +31,8 @@ def test():
 
         def held_mib():
             time.sleep(3)
-            return (lambda it: (it["local_bytes"] or 0) + (it["remote_bytes"] or 0))(rack.task("it")) // MIB
+            it = rack.task("it")
+            return ((it["local_bytes"] or 0) + (it["remote_bytes"] or 0)) // MIB
 
         before, peak, move = held_mib(), 0, rack.launch(*rack.argv("move", "it"), **PIPED)
         while move.poll() is None:

@@ -14,13 +14,13 @@ MODE=apply takes the service out of its tenant's file instead, and MODE=down sto
 from harness import CONTROL, MODE, PIPED, Rack, finish, has_exited, main, own_network, say, sh, until
 from moves.servers import CLASS, PORT, use_criu
 
-FILE = """tenant = "default"
+FILE = f"""tenant = "default"
 [service.cache]
-command = ["redis-server", "--port", "%d", "--save", "3600 1"]
+command = ["redis-server", "--port", "{PORT}", "--save", "3600 1"]
 local = "24MiB"
 fate = "svc"
 min_uptime = "0s"
-""" % PORT
+"""
 
 
 def test():

@@ -14,7 +14,6 @@ CONTROL=1 runs the two commands one after the other."""
 # expected to fail: `restore` exits with 0, with 2 of 12 services started.
 # loss: wrong answer
 
-import subprocess
 
 from harness import CONTROL, PIPED, Rack, main, say, wait
 
@@ -43,12 +42,12 @@ def test():
             commands = {"shop": start("monday", "shop")}
             if CONTROL:
                 commands["shop"].wait(60)
-            wait(lambda: running("shop") or commands["shop"].poll() is not None, 30, 0.001)
+            wait(lambda commands=commands: running("shop") or commands["shop"].poll() is not None, 30, 0.001)
             commands["blog"] = start("tuesday", "blog")
             outputs = {tenant: it.communicate(timeout=90)[0].strip() for tenant, it in commands.items()}
             for tenant, count in SERVICES.items():
                 say(tenant, "exits with", commands[tenant].returncode, outputs[tenant])
-                if commands[tenant].returncode == 0 and not wait(lambda: len(running(tenant)) == count, 5):
+                if commands[tenant].returncode == 0 and not wait(lambda tenant=tenant, count=count: len(running(tenant)) == count, 5):
                     line = new("status").splitlines()[0]
                     return True, f"restore exited with 0, and only {len(running(tenant))} of {count} services run; {line}"
             for tenant in SERVICES:

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`process_madvise` with MADV_DONTNEED discards at most 2 GiB less a page, and returns that count. Under `run` it returns the same,
 but the remote pages of the rest of that range read as zeros. CONTROL=1 asks for 1 GiB, which the kernel takes whole.
 

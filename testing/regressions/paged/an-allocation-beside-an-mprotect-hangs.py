@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Through the gate, a thread makes its process's first large allocation while another is in an `mprotect`. The process gets no evictor,
 so it stops for good once it has filled its cap, with nothing on stderr. CONTROL=1 ends the other thread's calls first.
 

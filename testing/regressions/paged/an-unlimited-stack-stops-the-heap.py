@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Under `ulimit -s unlimited`, a program's heap stops growing 1 MiB after the program becomes paged: `brk` fails with
 ENOMEM, where natively it succeeds. CONTROL=1 leaves the stack's limit at 8 MiB.
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Pages that were once guard pages are paged, but are not fetched for the calls that cannot wait. PAGEMAP_SCAN reports none of them
 as written once they are remote, so a snapshotter would miss them. /proc/self/mem gives EIO, and FUTEX_WAKE_OP and an `mremap`
 of two mappings give EFAULT. CONTROL=1 installs no guards.

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A program maps memory a MiB at a time, puts guards on each piece and removes them before it uses that. It stops for good once it
 has filled its cap. CONTROL=1 installs no guards.
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Through the gate, a process of the task attaches to its child. PTRACE_PEEKDATA and PTRACE_POKEDATA then fail with EIO on every
 remote page. CONTROL=1 leaves the child's pages local.
 

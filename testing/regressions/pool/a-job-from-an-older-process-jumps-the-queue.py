@@ -28,7 +28,7 @@ def test():
         for name in "first", "second", "third":
             time.sleep(0.3)
             start(name)
-            until(name, lambda: rack.task(name))
+            until(name, lambda name=name: rack.task(name))
         print(file=runs[0].stdin, flush=True)
         until("the last job", lambda: rack.task("last"))
         time.sleep(1)

@@ -38,7 +38,7 @@ def test():
         for death in range(1, DEATHS + 1):
             epoch = rack.part(BLADE)["epoch"]
             rack("declare-dead", BLADE)
-            if not (is_back := wait(lambda: rack.part(BLADE)["epoch"] > epoch and is_healthy(rack.status()), 30, 0.02)):
+            if not (is_back := wait(lambda epoch=epoch: rack.part(BLADE)["epoch"] > epoch and is_healthy(rack.status()), 30, 0.02)):
                 break
         counts = f"the descriptors of {parts} went from {before} to {[descriptors(rack, part) for part in parts]}"
         outcome = "the rack is whole" if is_back else f"the rack is not whole after 30 s, and {BLADE} is {rack.part(BLADE)['state']}"

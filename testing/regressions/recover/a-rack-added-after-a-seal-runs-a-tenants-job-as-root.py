@@ -33,7 +33,7 @@ def test():
         for number in 0, 1:
             words = "--detach", "--tenant", "ann", "--rack", number, "--name", f"job{number}", "--local", "64MiB"
             is_refused = rack.attempt("run", *words, "--", "sh", "-c", "id -un; sleep 30", cwd="/").returncode
-            users[number] = "refused" if is_refused else until("its output", lambda: rack("logs", f"job{number}", "--tenant", "ann"))
+            users[number] = "refused" if is_refused else until("its output", lambda number=number: rack("logs", f"job{number}", "--tenant", "ann"))
         return "root" in users.values(), f"the job's user in each rack is {users}"
 
 

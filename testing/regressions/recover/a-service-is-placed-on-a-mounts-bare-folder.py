@@ -17,7 +17,7 @@ CONTROL=1 asks for a cap that fits host a.
 
 import os
 
-from harness import CONTROL, Cluster, SpreadRack, inside, main, need, on_exit, own_mounts, unmount_beneath, wait
+from harness import CONTROL, Cluster, SpreadRack, inside, main, need, on_exit, unmount_beneath, wait
 
 SHARES = {
     "a": 'controllers = ["ctl0"]\nracks.0 = { switches = 2, processors = 1, memory = 2, storage = 2 }\nlocal_capacity = "256MiB"',

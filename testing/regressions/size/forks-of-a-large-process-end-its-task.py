@@ -23,7 +23,7 @@ from harness import CONTROL, Rack, main
 def test():
     with Rack("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2) as rack:
         environment = rack.env | ({} if CONTROL else {"RAW": "1"})
-        program = rack.build("forkers.c"), 65536, 512, os.environ.get("THREADS", 64), 1
+        program = rack.build("forkers.c"), 65536, 512, os.environ.get("THREADS", "64"), 1
         done = rack.attempt("run", "--local", "512MiB", "--", *program, env=environment, timeout=110)
         return (done.returncode, done.stdout) != (0, "right\n"), f"status {done.returncode}: {done.stdout}{done.stderr.splitlines()[-1:]}"
 

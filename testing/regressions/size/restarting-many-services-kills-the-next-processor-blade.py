@@ -51,7 +51,7 @@ def test():
             killed, sound, since = f"r0-proc{turn % 2}", f"r0-proc{1 - turn % 2}", time.time_ns()
             options = "--tenant", "bob", "--name", f"bystander{turn}", "--on", sound, "--local", "16MiB"
             bystander = rack.launch(*rack.argv("run", *options, "--", "sleep", 1000))
-            until("the program to start", lambda: rack.task(f"bystander{turn}"), 20)
+            until("the program to start", lambda turn=turn: rack.task(f"bystander{turn}"), 20)
             time.sleep(3)
             rack.kill(killed)
             time.sleep(3)

@@ -1,15 +1,13 @@
 """Under cgroup v2, two services each have a busy process for each core. One has `--memory-max` and no weight, and the other has
 `--cpu-weight 100`. On two cores the first should get twice the time of the second, and gets the same. CONTROL=1 gives the first no `--memory-max`.
 
-    testing/guest/guest -- env PYTHONPATH=$PWD/testing FATEWIRE=$FATEWIRE CONTROL=0 /usr/bin/python3 -B \\
-        $FOLDER/stock-7-a-limit-on-memory-costs-a-task-its-share-of-the-cores.py
-
 Promise (docs/sizing.md): a task without a weight counts as 100 for each busy thread.
 
 Cause (read): once `cpu` is enabled for the home cgroup, the cgroup that crates/host/sys/src/cgroup/task.rs:51 makes for a limit on
 memory has the kernel's default weight of 100 for all its threads. Only `fatewire-rest` gets 100 for each core (line 185).
 """
 # id: stock-7 at 27a980e6
+# guest only: it needs swap, or the controllers of cgroup v2
 # expected to fail: A task with `--memory-max` and no weight counts as 100 in all, and not for each thread. On two cores it got 1.0 times a rival's time, against 1.98.
 
 import os

@@ -2,9 +2,6 @@
 """Under cgroup v2, a service with `--memory 64MiB --cpu-weight 50` finds no limit in its cgroup, so a JVM plans for the whole host.
 With MODE=neighbour it has only `--memory`, and loses that when another task starts with `--memory-max`. CONTROL=1 gives neither option.
 
-    testing/guest/guest -- env PYTHONPATH=$PWD/testing FATEWIRE=$FATEWIRE CONTROL=0 /usr/bin/python3 -B \\
-        $FOLDER/stock-6-a-weight-hides-the-size-that-memory-tells.py
-
 Promise (docs/sizing.md, "Runtimes that size themselves"): the program reads `--memory` as the limit of its memory cgroup.
 
 Cause (read): the figure covers the file of the cgroup in which the task starts. crates/access/pager/src/supervise/mod.rs:177 covers the
@@ -12,6 +9,7 @@ new one only with `--memory-max`, but in the unified hierarchy a weight moves th
 `enable` (crates/host/sys/src/cgroup/task.rs:179).
 """
 # id: stock-6 at 27a980e6
+# guest only: it needs swap, or the controllers of cgroup v2
 # expected to fail: The program cannot read the size that `--memory` gave.
 
 from harness import CONTROL, MIB, MODE, main, until

@@ -1,9 +1,6 @@
 """A program waits in a blocking `writev` of 1 MiB to a socket, and the kernel swaps its idle pages out. A signal that it ignores
 (SIGWINCH) then makes the call return a short count. Natively the call writes everything. CONTROL=1 leaves swap off.
 
-    testing/guest/guest -- env PYTHONPATH=$PWD/testing FATEWIRE=$FATEWIRE CONTROL=0 /usr/bin/python3 -B \\
-        $FOLDER/stock-1-with-swap-a-blocking-write-is-cut-short.py
-
 Promise (docs/compatibility.md): a program gets its native answers, and a traced call is not ended by an ignored signal or a freeze.
 
 Cause (read): `read_kept` in crates/access/pager/src/trace/memory/kept.rs:147 takes a page that is not present for a file's page, and
@@ -11,6 +8,7 @@ does not read it. A local page in swap is not present either. So `examine` (trac
 the call is not resumed.
 """
 # id: stock-1 at 27a980e6
+# guest only: it needs swap, or the controllers of cgroup v2
 # expected to fail: A blocking `writev` of 1 MiB returns 219,264 bytes. Natively it writes all.
 # loss: wrong answer
 

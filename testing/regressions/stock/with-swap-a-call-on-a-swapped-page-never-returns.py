@@ -3,15 +3,13 @@
 returns. Nor does a read of `pagemap` into such a page (MODE=page_map), or `io_uring_setup` with its parameters in one (MODE=ring).
 CONTROL=1 leaves swap off.
 
-    testing/guest/guest -- env PYTHONPATH=$PWD/testing FATEWIRE=$FATEWIRE CONTROL=0 /usr/bin/python3 -B \\
-        $FOLDER/stock-3-with-swap-a-call-on-a-swapped-page-never-returns.py
-
 Promise (docs/compatibility.md, docs/promises.md): a program gets its native answers, and nothing waits without saying why.
 
 Cause (read): `Kept::bring_in` in crates/access/paging/src/memory/local.rs:39 waits until a local page is present, and asks the fault
 server for it. That finds it local, so its fill fails (fault/server.rs:396), and nobody touches the page to swap it in.
 """
 # id: stock-3 at 27a980e6
+# guest only: it needs swap, or the controllers of cgroup v2
 # expected to fail: A read of `/proc/self/mem`, a read of `pagemap`, or `io_uring_setup` does not return, and nothing says why.
 
 from harness import MODE, PagingRack, main, need

@@ -1,8 +1,5 @@
 """On a host with swap, a task with `--memory-max 32MiB` writes 128 MiB of files in a tmpfs and ends with 0. CONTROL=1 leaves swap off.
 
-    testing/guest/guest -- env PYTHONPATH=$PWD/testing FATEWIRE=$FATEWIRE CONTROL=0 /usr/bin/python3 -B \\
-        $FOLDER/stock-2-with-swap-a-task-passes-its-memory-max.py
-
 Promise (docs/sizing.md, "A task's own limits"): beyond `--memory-max` the task fails with that limit as its cause, and the limit
 bounds what is local together with files in a tmpfs.
 
@@ -10,6 +7,7 @@ Cause (proven by the cgroup's figures): crates/host/sys/src/cgroup/task.rs:63 se
 `max`, so the kernel swaps and never kills. The pager's own count leaves out files in a tmpfs.
 """
 # id: stock-2 at 27a980e6
+# guest only: it needs swap, or the controllers of cgroup v2
 # expected to fail: A task writes 128 MiB to a tmpfs under `--memory-max 32MiB`, and exits with 0. This is A10.
 
 import os

@@ -43,7 +43,7 @@ def test():
         for host in set("abc") - {home}:
             place = "--tenant", "batch", "--name", f"job-{host}", "--on", f"{host}-r0-proc0"
             rack("run", "--detach", *place, "--local", "16MiB..", "--", "/usr/bin/python3", "-c", JOB, cwd="/")
-            until("the job", lambda: "filled" in rack("logs", "--tenant", "batch", f"job-{host}"))
+            until("the job", lambda host=host: "filled" in rack("logs", "--tenant", "batch", f"job-{host}"))
 
         def answers():
             ping = "timeout", "1", "redis-cli", "-p", "6400", "ping"

@@ -12,9 +12,9 @@ attempt ends, and the heir's is written under another name (crates/host/node/src
 # id: use-5 at 27a980e6
 # expected to fail: A moved service can never use the cluster again.
 
+from file_rack import FileRack
 from harness import CONTROL, main, need, until
 from moves.servers import use_criu
-from file_rack import FileRack
 
 SCRIPT = 'while sleep 0.1; do if [ -e ask ]; then rm ask; "$0" region list > said 2>&1; echo $? > new; mv new status; fi; done'
 

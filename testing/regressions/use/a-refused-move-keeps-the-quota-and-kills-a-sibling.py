@@ -15,9 +15,9 @@ bring nothing back after a refusal. Nothing compares the local memory with the q
 
 import time
 
+from file_rack import FileRack
 from harness import CONTROL, PIPED, main, need, say, until
 from moves.servers import use_criu
-from file_rack import FileRack
 
 CACHE = "import os, time; data = os.urandom(200_000_000); print('filled', flush=True); time.sleep(600)"
 WORKER = """import os, time

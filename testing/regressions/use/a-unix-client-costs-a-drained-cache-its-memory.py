@@ -14,9 +14,9 @@ then takes any refusal, even one that would pass a moment later, as a reason to 
 
 import socket
 
+from file_rack import FileRack
 from harness import CONTROL, main, need, sh, until
 from moves.servers import use_criu
-from file_rack import FileRack
 
 
 def test():

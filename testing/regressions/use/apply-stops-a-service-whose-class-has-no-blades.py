@@ -13,8 +13,8 @@ Neither crates/fatewire/src/apply/check.rs nor the controller's choice of a plac
 # id: use-3 at 27a980e6
 # expected to fail: `apply` stops a sound service whose replacement cannot start. `--dry-run` passes.
 
-from harness import CONTROL, MODE, main, need, until, wait
 from file_rack import FileRack
+from harness import CONTROL, MODE, main, need, until, wait
 
 IS_DEAD = MODE == "dead"
 

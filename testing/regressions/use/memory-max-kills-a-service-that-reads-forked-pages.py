@@ -17,9 +17,9 @@ could be dropped.
 
 import json
 
+from file_rack import FileRack
 from harness import CONTROL, MODE, main, need, say, sh, until, wait
 from moves.servers import use_criu
-from file_rack import FileRack
 
 WORKERS = """import hashlib, os, time
 table = os.urandom(60 << 20)

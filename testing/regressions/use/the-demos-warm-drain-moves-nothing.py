@@ -9,9 +9,9 @@ refuses to save, and lines 59-78 never check that the service has left.
 # id: use-2 at 27a980e6
 # expected to fail: The demo's warm drain moves nothing, and the demo exits with 0.
 
+from file_rack import FileRack
 from harness import CONTROL, FATEWIRE, main, need, sh, until
 from moves.servers import use_criu
-from file_rack import FileRack
 
 
 def by_hand():
