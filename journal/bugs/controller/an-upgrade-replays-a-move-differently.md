@@ -1,0 +1,9 @@
+# An upgrade replays a move differently (an-upgrade-replays-a-move-differently)
+
+Found by a model tester. It is open.
+
+**How it showed.** Under 27a980e6, a service's volume was deleted in the pause of its move. After `down`, the new binary and `up`, the rack was sealed. Once the loss was accepted, two later volumes were `healthy` and read as zeros. A drain of the move's target, in place of the deletion, sealed the rack too.
+
+**Cause.** `check_unmapped` now refuses a kept volume, and `AddTask` admits an heir's mount on a drained blade. Neither has a `Feature`, so an old log replays with other outcomes and other ids. `within_tiers` has no flag either.
+
+**Test.** `testing/regressions/operator/an-upgrade-replays-a-move-differently.py`.

@@ -1,0 +1,40 @@
+"""An incomplete backup must leave the folder as restorable as it was.
+
+Promise: `backup` "saves the rest", and `restore` puts that "into a running cluster, which may be a new one" (docs/backups.md).
+
+After a backup, a volume is deleted and its class is removed. Another volume of that tenant then rots, so the next backup keeps the
+tenant's earlier volumes. It saves only the present classes, so `restore` fails with "there is no fate class named gold", and
+restores no tenant's volumes.
+
+Cause (read): `Share::keep_earlier` (crates/fatewire/src/backup/volumes.rs) takes volumes from the earlier manifest, and not
+their classes.
+
+CONTROL=1 keeps the class."""
+# expected to fail: If an incomplete backup keeps an earlier volume whose class has been removed since, `restore` fails until that class is added again.
+
+from harness import CONTROL, need
+from regressions.storage.area import main_with_rack
+from regressions.storage.backups import reads, write
+
+
+def test(rack):
+    saved = rack.root / "saved"
+    rack.up()
+    rack.spec("[class.gold]\nreplicas = 2\n")
+    rack("volume", "create", "trial", "--size", "16MiB", "--fate", "gold")
+    rack("volume", "create", "db", "--size", "16MiB")
+    write(rack, 1, "db")
+    rack("backup", saved)
+    rack("volume", "delete", "trial")
+    if not CONTROL:
+        rack.spec("version = 1\n")
+    rack("down")
+    for disk in "r0-disk0", "r0-disk1":
+        rack.flip_page(disk, 0, 1)
+    rack.up_again()
+    need("could not save volume db " in rack.attempt("backup", saved).stderr, "a backup that cannot save the volume")
+    done = rack.attempt("restore", saved)
+    return done.returncode or not reads(rack, 1, "db"), f"restore exited with {done.returncode}: {done.stderr.splitlines()[-1:]}"
+
+
+main_with_rack(test, 100)
