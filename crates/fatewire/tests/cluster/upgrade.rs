@@ -96,8 +96,13 @@ fn a_folder_of_protocol_4_opens_whole_after_a_clean_stop_and_after_a_kill() {
 }
 
 #[test]
-fn backups_of_protocols_4_and_5_restore_whole_into_a_new_cluster() {
-    for release in ["protocol-4", "protocol-5"] {
+fn a_folder_of_protocol_6_opens_whole_after_a_clean_stop_and_after_a_kill() {
+    open_folders_of("protocol-6");
+}
+
+#[test]
+fn backups_of_earlier_releases_restore_whole_into_a_new_cluster() {
+    for release in ["protocol-4", "protocol-5", "protocol-6"] {
         let cluster = Cluster::up();
         let folder = cluster.scratch("saved");
         unpack(release, "backup", &folder);
