@@ -44,8 +44,7 @@ ask("192.0.2.1", "create table rows (id int primary key, body text)")
 # This table fills the buffers, so that most of them are remote.
 ask("192.0.2.1", "create table bulk (id int, body text); insert into bulk select n, repeat(md5(n::text), 30) from generate_series(1, 110000) n")
 ask("192.0.2.1", "checkpoint")
-usage = a.running("db")
-need(usage["remote_bytes"] > 2 * usage["local_bytes"], f"too little is remote: {usage}")
+need(wait(lambda: (it := a.running("db"))["remote_bytes"] > 2 * it["local_bytes"]), "too little is remote")
 
 writer, committed = client("192.0.2.1"), []
 on_exit(writer.kill)

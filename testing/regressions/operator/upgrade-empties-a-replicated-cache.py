@@ -73,9 +73,9 @@ need(
 key = "{{{}}}{}".format
 redis(masters[0], commands="".join(f"set {key(n // 100, n)} {value(n)}\n" for n in range(KEYS)))
 need(wait(lambda: sum(int(redis(it, "dbsize")) for it in replicas) == KEYS, 60), "the replicas lack keys")
+need(wait(lambda: all(it["remote_bytes"] >= 2 * it["local_bytes"] for it in a.status()["tasks"])), "too little is remote")
 before = a.status()["tasks"]
 print("local shares:", [round(it["local_bytes"] / (it["local_bytes"] + it["remote_bytes"]), 2) for it in before])
-need(all(it["remote_bytes"] >= 2 * it["local_bytes"] for it in before), "too little is remote")
 
 written, is_done = list(range(KEYS)), threading.Event()
 
