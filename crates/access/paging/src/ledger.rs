@@ -5,7 +5,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Mutex, OnceLock};
 
 use fatewire_sys::spin_wait::SpinTable;
@@ -22,6 +22,8 @@ pub struct Ledger {
     /// The cap, and what counts against it.
     pub budget: Budget,
     pub(crate) slots: Mutex<Slots>,
+    /// The local pages that also have a slot. It follows fetches and evictions, and each [sweep](crate::remote::lapse) counts anew.
+    pub(crate) copied_pages: AtomicI64,
     pub(crate) backlog: Mutex<Backlog>,
     pub(crate) cache: Cache,
     pub(crate) key: DigestKey,
@@ -43,6 +45,7 @@ impl Ledger {
         Ok(Self {
             budget: Budget::new(cap),
             slots: Mutex::new(slots),
+            copied_pages: 0.into(),
             backlog: Mutex::default(),
             cache: Cache::new(usize::try_from(cap).unwrap_or(0).saturating_mul(PAGE_BYTES)),
             key: DigestKey::random(),

@@ -15,8 +15,6 @@ pub struct Gauges {
     pub shared_pages: AtomicI64,
     /// The slots that were in use at the last report.
     pub remote_pages: AtomicI64,
-    /// The local pages that still had a slot after the last [sweep](crate::remote::lapse).
-    pub copied_pages: AtomicI64,
     /// The recent share of stalled time, and the budget for it, both in parts per million.
     pub stall_share: AtomicU64,
     pub stall_budget: AtomicU64,

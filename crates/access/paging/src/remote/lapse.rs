@@ -112,7 +112,7 @@ impl Lapses {
                 self.unswept.pop();
             }
         }
-        pager.gauges.copied_pages.store(std::mem::take(&mut self.copies), Relaxed);
+        pager.ledger.copied_pages.store(std::mem::take(&mut self.copies), Relaxed);
         pager.report();
         let is_free = self.giving_up.as_ref().is_none_or(JoinHandle::is_finished);
         if is_free && lock(&pager.ledger.slots).has_many_stale() && !pager.remote.has_ended() {

@@ -2,6 +2,7 @@
 
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::slots::Slot;
 use crate::home;
@@ -32,6 +33,9 @@ impl Ledger {
             table.dropped.push(original);
         }
         self.release_slots(std::mem::take(&mut table.released));
+        if table.arrived_with_slots != 0 {
+            self.copied_pages.fetch_add(std::mem::take(&mut table.arrived_with_slots), Relaxed);
+        }
         table.pack();
         if table.dropped.len() > CHUNKS_AT_ONCE {
             self.release_later(std::mem::take(&mut table.dropped));
