@@ -1,14 +1,8 @@
 """A Redis is arriving on a processor blade when that is drained, as when two drains overlap. It must move on with its memory, or the drain must fail.
 
-Promise: docs/apply.md, "Draining": a drain "first takes away every service that can move with its memory". Nothing in docs/moving.md's list of refusals applies.
-Cause (read): crates/fatewire/src/apply/drain.rs:52 tries each service once, and takes any error, however brief, for a refusal. The loop at line 18 then waits until
-the service is ready, and restarts it empty.
-
-MODE=spawn has no other command. Its service keeps starting programs with `vfork`, which a hold can catch midway ("its threads did not come to rest").
+MODE=spawn has no other command. Its service keeps starting programs with `vfork`, which a hold can catch midway.
 CONTROL=1 waits for the move to end first, or starts no programs."""
 # id: move-11 at 27a980e6
-# expected to fail: A drain empties a service that could move.
-# loss: lost data
 # variants: MODE=spawn
 # one way: a movable service is always traced
 

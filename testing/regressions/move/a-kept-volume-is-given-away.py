@@ -1,12 +1,7 @@
 """A service with a long name and a long-named `--volume` moves, while another job keeps trying to mount that volume. It must never get it.
 
-Promise: docs/moving.md, "No other task can have the volume meanwhile".
-Cause (read): crates/core/control-state/src/services/bequests.rs:89 lets any mount of the tenant pass if `SERVICE@VOLUME` is too long for a name.
-
 CONTROL=1 uses short names."""
 # id: move-14 at 27a980e6
-# expected to fail: Another job writes the kept volume, and the heir reads that.
-# loss: wrong answer
 # one way: a movable service is always traced
 
 import threading

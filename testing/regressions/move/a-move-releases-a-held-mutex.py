@@ -1,13 +1,7 @@
 """A service holds a robust mutex in a file that it has mapped from its `--volume`, and moves. The mutex must still be held, or the move must be refused.
 
-Promise: docs/moving.md keeps memory, threads, and the open files on a `--volume` the same.
-Cause (read, and the lock gives EOWNERDEAD): the source's program is killed with its robust lists in place (crates/access/pager/src/trace/moving/departure.rs, `kill_parked`).
-So its death marks each held mutex as abandoned in the shared file, which the heir then maps. The holder goes on in its critical section, and a waiter enters too.
-
 MODE=host keeps the file on the host. CONTROL=1 leaves the service where it is."""
 # id: move-15 at 27a980e6
-# expected to fail: A held robust mutex in a mapped file goes to a second thread. LMDB gives `MDB_PANIC` from then on.
-# loss: wrong answer
 # variants: MODE=host
 # one way: a movable service is always traced
 

@@ -1,13 +1,7 @@
 """A Redis that saves at SIGTERM is stopped in the pause of a move. It must save, or `stop` must exit with 1.
 
-Promise: docs/services.md, "Stopping": a program gets SIGTERM, and `stop` exits with 1 if it was killed.
-Cause (read): once the source has left its bequest, `RemoveService` drops that (control-state/src/services/bequests.rs, `settle_bequests`), or
-withdraws an heir that has yet to run. The source's task counts as having exited cleanly, so crates/fatewire/src/tasks/stop.rs:100 says "stopped".
-
 MODE=apply takes the service out of its tenant's file instead, and MODE=down stops the cluster. CONTROL=1 stops it once the move has ended."""
 # id: move-2 at 27a980e6
-# expected to fail: `stop`, `apply` and `down` exit with 0, but Redis gets no SIGTERM and saves nothing.
-# loss: lost data
 # variants: MODE=apply MODE=down
 # one way: a movable service is always traced
 

@@ -1,13 +1,7 @@
 """While a Redis moves, `apply` is given its file with another `local`. That needs no restart, so Redis must keep its memory.
 
-Promise: docs/apply.md, "A new `local` ... takes effect with no restart", and `apply` "first waits ... for one that another command has moved".
-Cause (read): between the source's end and the heir's admission the service is not leaving and has no task. crates/fatewire/src/apply/mod.rs:214 then
-restarts it, and the controller drops the bequest ("it has not started again"). The program gets no SIGTERM, and no `before_stop`.
-
 CONTROL=1 waits for the move to end first."""
 # id: move-10 at 27a980e6
-# expected to fail: `apply` with only a new `local` restarts the service empty.
-# loss: lost data
 # one way: a movable service is always traced
 
 from caches import ask, write_file

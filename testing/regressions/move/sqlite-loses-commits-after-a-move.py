@@ -1,15 +1,7 @@
 """A service keeps an SQLite database on a `--volume`, and opens one more connection after a move. No commit may be lost.
 
-Promise: docs/moving.md says that a `--volume` and the open files on it are the same after a move.
-Cause (proven by the printed `st_dev`): the heir mounts the volume on whichever loop device is free, so every file there changes its
-`st_dev`. POSIX locks do not exclude one process's own connections, so SQLite tells by `st_dev` and `st_ino` that two of them have one
-file. It takes the old and the new connection for two databases, and both write at once.
-Here the device changes because another service has stopped and freed a lower one. On another host any number is as likely.
-
 MODE=wal uses a write-ahead log. CONTROL=1 leaves the service where it is."""
 # id: move-1 at 27a980e6
-# expected to fail: SQLite on a `--volume` is corrupted and loses up to 499 of 600 commits.
-# loss: lost data
 # variants: MODE=wal
 # one way: a movable service is always traced
 

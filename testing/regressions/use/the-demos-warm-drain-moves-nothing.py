@@ -1,13 +1,5 @@
-"""The last step of `fatewire demo` moves its Redis off the drained blade. CONTROL=1 makes the same drain by hand, with no client connected.
-
-Promise: the README's first command, and the demo's own words, "a warm cache would now leave a drained processor blade". The move fails in
-every run with one of CRIU's errors. The demo still says that all reads were right, and exits with 0.
-
-Cause (proven by CRIU's message): the demo's client keeps a Unix connection open (crates/fatewire/src/demo/drain.rs:54), which CRIU
-refuses to save, and lines 59-78 never check that the service has left.
-"""
+"""The last step of `fatewire demo` moves its Redis off the drained blade. CONTROL=1 makes the same drain by hand, with no client connected."""
 # id: use-2 at 27a980e6
-# expected to fail: The demo's warm drain moves nothing, and the demo exits with 0.
 
 from file_rack import FileRack
 from harness import CONTROL, FATEWIRE, main, need, sh, until

@@ -42,12 +42,18 @@ pub struct Unattached {
 
 impl Unattached {
     /// Mounts the file system in `image`. With `format` it is made first. Writers wait while `dirty_bytes` are unwritten.
-    pub fn new(image: &Path, format: bool, dirty_bytes: Option<u64>) -> Result<Self, Error> {
+    /// It prefers the loop device `lasting`.
+    pub fn new(image: &Path, format: bool, dirty_bytes: Option<u64>, lasting: Option<u32>) -> Result<Self, Error> {
         let image = File::options().read(true).write(true).open(image).map_err(Error::Fuse)?;
         if format {
             crate::format::format(&image)?;
         }
-        let (device, loop_number) = loop_device::attach(&image, "fatewire").map_err(Error::Loop)?;
+        let (device, loop_number) = lasting
+            .map_or_else(
+                || loop_device::attach(&image, "fatewire"),
+                |it| loop_device::attach_lasting(&image, "fatewire", it),
+            )
+            .map_err(Error::Loop)?;
         let disk_sequence = loop_device::sequence(&device).map_err(Error::Loop)?;
         let mounted = mount_privately(loop_number, "rw").and_then(|mount| {
             let (id, root) = (mount_id(&mount)?, open_root(&mount)?);
@@ -179,7 +185,7 @@ impl FileSystem {
     fn open_device(self) -> io::Result<Option<File>> {
         match File::open(loop_device::path(self.loop_number)) {
             Ok(device) => Ok((loop_device::sequence(&device)? == self.disk_sequence).then_some(device)),
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::NXIO) => Ok(None),
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NXIO | Errno::NOENT)) => Ok(None),
             Err(error) => Err(error),
         }
     }

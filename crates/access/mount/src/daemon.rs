@@ -53,7 +53,7 @@ pub fn keep(
         } else if !predecessors::await_release(config, task, (tenant, volume), signalled.as_fd())? {
             return Ok(());
         }
-        let mount = Mount::start(config, task, (tenant, volume), Some(&folder), site)?;
+        let mount = Mount::start(config, task, (tenant, volume), Some(&folder), site, false)?;
         if let Err(error) = task.set_mounted(true).map_err(Into::into).and_then(|()| ready()) {
             let unmount = !mount.guard.has_replaced;
             // The first error is the one to report.
@@ -80,13 +80,14 @@ pub(crate) struct Mount {
 }
 
 impl Mount {
-    /// Mounts the task's volume on `folder`, or on none.
+    /// Mounts the task's volume on `folder`, or on none. If it `keeps_device`, its files have the same `st_dev` on every host.
     pub fn start(
         config: &Config,
         task: &Task,
         (tenant, name): (&str, &str),
         folder: Option<&Path>,
         site: Site,
+        keeps_device: bool,
     ) -> anyhow::Result<Self> {
         let volume = &task.maps()[0];
         ensure!(volume.durable, "it is a region; make a volume with `fatewire volume create`");
@@ -108,11 +109,13 @@ impl Mount {
             }
         }
         let owner = (ClusterId::of(config)?, tenant);
+        let cluster = keeps_device.then(|| config.caller(Some(tenant))).transpose()?.map(|it| it.cluster_key());
+        let lasting_device = cluster.map(|it| lasting_device(&(it, task.rack(), tenant, name)));
         // It has a connection to each of its users.
         fatewire_net::raise_descriptor_limit();
         let target = folder.map(|folder| Target { folder, cluster: &config.folder, site, owner });
         let (image, guard) = Image::serve(device.clone(), |image| {
-            Guard::start(task, &Disk { image: image.into(), format, dirty_bytes }, target)
+            Guard::start(task, &Disk { image: image.into(), format, dirty_bytes, lasting_device }, target)
         })?;
         let guard = guard?;
         if folder.is_some() {
@@ -165,6 +168,15 @@ impl Mount {
         // Neither `umount` nor the shutdown reports every write that has failed.
         device.failure().map_or(Ok(()), |failure| bail!("{}", failure.cause))
     }
+}
+
+/// The loop device that belongs to the volume with this identity.
+fn lasting_device(identity: &impl serde::Serialize) -> u32 {
+    use fatewire_sys::loop_device::LASTING;
+    let bytes = serde_json::to_vec(identity).expect("it has only names and numbers");
+    // FNV-1a, since the number must be the same in every release.
+    let hash = bytes.iter().fold(0x811C_9DC5_u32, |hash, byte| (hash ^ u32::from(*byte)).wrapping_mul(0x0100_0193));
+    LASTING.start + hash % (LASTING.end - LASTING.start)
 }
 
 /// Reads from the volume while the task has no lease. If the task is dead, the switch then says so, even though a

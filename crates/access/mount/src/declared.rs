@@ -45,6 +45,7 @@ struct Ready {
 pub fn serve(
     config: &Config,
     (tenant, volume): (&str, &str),
+    keeps_device: bool,
     open: impl FnOnce() -> anyhow::Result<Task>,
 ) -> anyhow::Result<()> {
     // `run` may have been started with this ignored, and no child could then be waited for.
@@ -53,7 +54,7 @@ pub fn serve(
     let start = |task: Task| {
         let site = crate::predecessors::clear_site(config, &task, (tenant, volume), None);
         let free = crate::refuse_held(&config.folder, task.rack(), (tenant, volume));
-        match free.and_then(|()| Mount::start(config, &task, (tenant, volume), None, site)) {
+        match free.and_then(|()| Mount::start(config, &task, (tenant, volume), None, site, keeps_device)) {
             Ok(mount) => Ok((task, mount)),
             Err(error) => Err(error).inspect_err(|_| drop(task.close(0))),
         }

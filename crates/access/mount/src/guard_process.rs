@@ -78,12 +78,14 @@ pub(crate) struct Disk {
     pub format: bool,
     #[arg(long)]
     pub dirty_bytes: Option<u64>,
+    #[arg(long)]
+    pub lasting_device: Option<u32>,
     pub image: PathBuf,
 }
 
 impl Disk {
     fn mount(&self) -> Result<Unattached, Error> {
-        Unattached::new(&self.image, self.format, self.dirty_bytes)
+        Unattached::new(&self.image, self.format, self.dirty_bytes, self.lasting_device)
     }
 }
 

@@ -209,6 +209,10 @@ impl Applier {
         let Workload::Run(_, program) = &launch.workload else { unreachable!("a file has only programs") };
         let (own, declared) = (self.own()?, launch.declared().expect("a file has declared it"));
         match own.iter().find(|it| it.name == name) {
+            Some(old) if old.is_carried => bail!(
+                "{name} is in a move, and waits for a processor blade; a change now would cost its memory, which \
+                 `fatewire stop {name}` gives up"
+            ),
             Some(old) => {
                 let difference = pace::difference(&mut self.session, self.rack, old, launch)?;
                 let is_placed = if old.cap == program.cap { old.processor.is_some() } else { old.task.is_some() };

@@ -147,12 +147,17 @@ pub fn has_secrets(
     Ok(answer.with_context(|| format!("cannot tell whether {} has changed", service.name))? == Answer::Same(true))
 }
 
-/// The declared services of one tenant, once none of them is leaving.
+/// The declared services of one tenant, once none of them is leaving or on its way to a processor blade.
 pub fn settled(session: &mut Session, rack: RackId, tenant: &str) -> anyhow::Result<Vec<ServiceStatus>> {
     loop {
         let own = Vec::from_iter(services(session, rack)?.into_iter().filter(|it| it.tenant == tenant));
-        let Some(leaving) = own.iter().find(|it| it.is_leaving) else { return Ok(own) };
-        await_turn(session, rack, leaving)?;
+        if let Some(leaving) = own.iter().find(|it| it.is_leaving) {
+            await_turn(session, rack, leaving)?;
+        } else if let Some(ServiceStatus { name, .. }) = own.iter().find(|it| it.is_carried && it.processor.is_some()) {
+            tasks::moving::at_rest(session, rack, tenant, name)?;
+        } else {
+            return Ok(own);
+        }
     }
 }
 

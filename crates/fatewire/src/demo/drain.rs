@@ -67,7 +67,8 @@ impl Demo<'_> {
         for key in 0..KEYS {
             ensure!(client.ask(&format!("get {key}"))? == value(key), "Redis has lost the value of {key}");
         }
+        ensure!(home != blade, "Redis has not left {blade}");
         self.say(&format!("   It runs on {home}, and all {KEYS} values are right."))?;
-        Ok(home != blade)
+        Ok(true)
     }
 }

@@ -6,6 +6,7 @@ use crate::tasks::stop::Timeout;
 use anyhow::ensure;
 use fatewire_cluster::{lock, stop::stop_within};
 use fatewire_config::Folder;
+use std::time::Duration;
 
 /// Stop this host's parts and their tasks, and keep volumes
 ///
@@ -30,6 +31,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     // A `restart` that lost its controller would leave its part drained.
     let must_wait = !args.force && !lock::names(&folder)?.is_empty();
     let _maintenance = must_wait.then(|| super::lock_maintenance(&folder)).transpose()?;
+    if !args.force && args.limit.timeout != Some(Duration::ZERO) {
+        // A rack that does not answer moves nothing on.
+        let _ = await_moves(global, &folder);
+    }
     let may_go_on = || if args.force { Ok(()) } else { spare::check_host(global) };
     let outcome = stop_within(&folder, args.limit.timeout, may_go_on)?;
     let stopped = outcome.parts;
@@ -39,4 +44,16 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         _ => format!("stopped {stopped} parts; `fatewire up` brings the cluster back"),
     })?;
     outcome.check()
+}
+
+/// Waits for the services that are moving, since a program that is on no host cannot be asked to end.
+fn await_moves(global: &Global, folder: &Folder) -> anyhow::Result<()> {
+    // Most hosts have never had a move, and should not wait for a controller that may be gone.
+    if !lock::names(folder)?.is_empty() && fatewire_checkpoint::survey::has_had_any(&folder.root().join("services")) {
+        let mut session = crate::operate::Session::open_as_operator(global)?;
+        for rack in session.racks.clone() {
+            crate::tasks::moving::await_arrivals(&mut session, rack, |_| true)?;
+        }
+    }
+    Ok(())
 }

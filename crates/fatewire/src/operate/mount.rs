@@ -155,6 +155,9 @@ fn keep(
 #[derive(clap::Args)]
 #[command(hide = true)]
 pub struct KeepArgs {
+    /// The program can move with its memory
+    #[arg(long)]
+    movable: bool,
     volume: String,
     #[command(flatten)]
     task: TaskArgs,
@@ -162,7 +165,14 @@ pub struct KeepArgs {
 
 impl KeepArgs {
     /// Adds the arguments with which `command` keeps `volume` for `task`, a task of the fate class `class`.
-    pub fn add(command: &mut Command, global: &Global, task: &Task, class: Option<&str>, volume: &str) {
+    pub fn add(
+        command: &mut Command,
+        global: &Global,
+        task: &Task,
+        class: Option<&str>,
+        volume: &str,
+        is_movable: bool,
+    ) {
         let dir = std::path::absolute(&global.dir).unwrap_or_else(|_| global.dir.clone());
         command.args(["volume", "keep", "--on", task.processor(), "--dir"]).arg(dir);
         if let Some(path) = std::env::var_os(CREDENTIALS_VARIABLE).and_then(|path| std::path::absolute(path).ok()) {
@@ -172,16 +182,16 @@ impl KeepArgs {
         let name = Some(format!("{}@{volume}", task.name())).filter(|it| fatewire_spec::check_name("task", it).is_ok());
         let options = [("tenant", global.tenant.as_deref()), ("fate", class), ("name", name.as_deref())];
         command.args(options.into_iter().filter_map(|(option, value)| Some(format!("--{option}={}", value?))));
-        command.args(["--", volume]);
+        command.args(is_movable.then_some("--movable")).args(["--", volume]);
     }
 }
 
-pub fn keep_declared(global: &Global, KeepArgs { volume, task }: &KeepArgs) -> anyhow::Result<()> {
+pub fn keep_declared(global: &Global, KeepArgs { movable, volume, task }: &KeepArgs) -> anyhow::Result<()> {
     // The program's readers must see the end of a pipe that it has closed.
     fatewire_sys::inherit::close_descriptors()?;
     let config = global.config()?;
     let (tenant, _) = config.tenant(global.tenant.as_deref())?;
     let open = || Ok(Task::open_in(&config, &task.options(global, TaskKind::Mount, vec![volume.clone()]))?);
     let open_when_free = || open().or_else(|_: anyhow::Error| await_release(global, task, volume).and_then(|_| open()));
-    fatewire_mount::declared::serve(&config, (&tenant, volume), open_when_free)
+    fatewire_mount::declared::serve(&config, (&tenant, volume), *movable, open_when_free)
 }

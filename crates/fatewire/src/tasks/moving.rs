@@ -10,9 +10,12 @@ use fatewire_control_state::status::{PartHealth, PartStatus};
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::processor::{Answer, Question};
-use fatewire_wire::service::Turn;
+use fatewire_wire::service::{Turn, Workload};
 use fatewire_wire::view::PartKind;
 use std::time::Duration;
+
+/// The longest that a stop waits for a move. A program that is still being written out then runs, and can be stopped.
+const ARRIVAL_WAIT: Duration = Duration::from_secs(20);
 
 /// Move a running service to another processor blade, with its memory
 ///
@@ -34,7 +37,7 @@ pub struct Args {
 pub fn run(global: &Global, Args { name, to }: Args) -> anyhow::Result<()> {
     let (tenant, rack) = super::place_of(global, &name)?;
     let mut session = Session::open_as_operator(global).context("`move` needs the operator's credential")?;
-    let service = find(&mut session, rack, &tenant, &name)?.with_context(|| {
+    let service = at_rest(&mut session, rack, &tenant, &name)?.with_context(|| {
         format!("{name} is no detached task whose class had `movable = true` and `restart = true` when it was detached")
     })?;
     let Moved { processor, pause } = carry(&mut session, rack, &service, to.as_deref())??;
@@ -58,6 +61,40 @@ fn find(session: &mut Session, rack: RackId, tenant: &str, name: &str) -> anyhow
     Ok(movable(session, rack)?.into_iter().find(|it| it.tenant == tenant && it.name == name))
 }
 
+/// A movable service, once it is not on its way to a processor blade, nor starting on one.
+pub fn at_rest(session: &mut Session, rack: RackId, tenant: &str, name: &str) -> anyhow::Result<Option<ServiceStatus>> {
+    let mut found = None;
+    parts::wait(|| {
+        found = find(session, rack, tenant, name)?;
+        Ok(found.as_ref().filter(|it| is_in_transit(session, rack, it)).map(|_| format!("{name} is moving")))
+    })?;
+    Ok(found)
+}
+
+/// Whether a program might now be on no host, so that it could not be asked to end.
+fn is_in_transit(session: &mut Session, rack: RackId, service: &ServiceStatus) -> bool {
+    let Some(processor) = &service.processor else { return false };
+    service.is_leaving
+        || service.is_carried
+        || (service.is_moved && pause_of(session, rack, service, processor).is_err())
+}
+
+/// Lets the moves of the services that `is_meant` end before those are stopped. Returns whether any is movable.
+pub fn await_arrivals(
+    session: &mut Session,
+    rack: RackId,
+    is_meant: impl Fn(&ServiceStatus) -> bool,
+) -> anyhow::Result<bool> {
+    let mut is_any = false;
+    let look = || {
+        let all = Vec::from_iter(movable(session, rack)?.into_iter().filter(&is_meant));
+        is_any |= !all.is_empty();
+        Ok(all.iter().find(|it| is_in_transit(session, rack, it)).map(|it| format!("{} is moving", it.name)))
+    };
+    fatewire_cluster::ready::wait(ARRIVAL_WAIT, look)?;
+    Ok(is_any)
+}
+
 pub struct Moved {
     pub processor: String,
     pub pause: Duration,
@@ -72,10 +109,17 @@ pub fn carry(
 ) -> anyhow::Result<anyhow::Result<Moved>> {
     let ServiceStatus { id, name, tenant, attempt, .. } = service;
     let is_same = |it: &ServiceStatus| (it.id, it.attempt) == (*id, *attempt);
+    // The rack knows an heir's mount by its name.
+    if let Workload::Run(_, program) = &service.workload
+        && program.volumes.iter().any(|it| fatewire_spec::check_name("task", &format!("{name}@{}", it.volume)).is_err())
+    {
+        let why = "its name and that of its volume are too long together";
+        return Ok(Err(anyhow!("{name} of {tenant} cannot move with its memory, because {why}")));
+    }
     loop {
         let own = pace::settled(session, rack, tenant)?;
         if !find(session, rack, tenant, name)?.is_some_and(|it| is_same(&it) && !it.is_leaving) {
-            bail!("{name} has just ended, or another command is moving it");
+            return Ok(Err(anyhow!("{name} has just ended, or another command is moving it")));
         }
         let to = match find_place(session, rack, service, to, true) {
             Ok(Some(to)) => Some(to),

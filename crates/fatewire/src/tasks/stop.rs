@@ -1,11 +1,13 @@
 //! `fatewire stop`.
 
+use super::moving::await_arrivals;
 use super::{ClusterSnapshot, Processor};
 use crate::apply::pace::prepare_stops;
 use crate::cli::Global;
 use crate::operate::Session;
 use anyhow::{bail, ensure};
 use fatewire_config::Config;
+use fatewire_control_state::query::ServiceStatus;
 use fatewire_control_state::status::{TaskHealth, TaskStatus};
 use fatewire_wire::TaskId;
 use fatewire_wire::command::{Command, Refusal};
@@ -75,6 +77,13 @@ impl Stopped {
 /// Ends a task, and its service if it has one. Without `force`, that one's `before_stop` command must succeed first.
 pub fn end(global: &Global, name: &str, timeout: Option<Duration>, force: bool) -> anyhow::Result<Stopped> {
     let (mut snapshot, mut target) = ClusterSnapshot::locate(global, name)?;
+    let place = Global { tenant: Some(target.tenant.clone()), rack: Some(target.rack), ..global.clone() };
+    let is_meant = |it: &ServiceStatus| it.name == name && it.tenant == target.tenant;
+    let is_movable =
+        timeout != Some(Duration::ZERO) && await_arrivals(&mut Session::open(&place)?, target.rack, is_meant)?;
+    if is_movable {
+        (snapshot, target) = ClusterSnapshot::locate(&place, name)?;
+    }
     let was_running = target.task.as_ref().is_some_and(|task| task.state == TaskHealth::Running);
     target.task.iter().filter(|task| task.mounted).try_for_each(|task| check_unused(global, task))?;
     if was_running && !force {
@@ -89,7 +98,6 @@ pub fn end(global: &Global, name: &str, timeout: Option<Duration>, force: bool) 
     };
     if detached {
         // It may have been started again meanwhile.
-        let place = Global { tenant: Some(target.tenant), rack: Some(target.rack), ..global.clone() };
         (snapshot, target) = ClusterSnapshot::locate(&place, name)?;
     }
     let (killed, text) = match &target.task {
@@ -97,6 +105,9 @@ pub fn end(global: &Global, name: &str, timeout: Option<Duration>, force: bool) 
             (stop(global, &snapshot, task, timeout)?, format!("stopped {name}"))
         }
         Some(task) if detached && was_running => (task.cause.clone(), format!("stopped {name}")),
+        Some(task) if detached && is_movable => {
+            (task.cause.clone().filter(|it| it == fatewire_wire::moving::TAKEN_AWAY), format!("stopped {name}"))
+        }
         _ if detached => (None, format!("stopped {name}")),
         Some(TaskStatus { cause: Some(cause), .. }) => (None, format!("{name} had already ended: {cause}")),
         Some(_) => (None, format!("{name} had already ended")),

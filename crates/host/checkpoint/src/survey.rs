@@ -4,8 +4,8 @@
 
 use crate::sockets::{self, Use};
 use anyhow::{Context, bail, ensure};
-use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
+use fatewire_sys::{loop_device, proc};
 use fatewire_wire::moving::{File, Host, Survey};
 use procfs::process::{FDTarget, MMPermissions, MMapPath, Process};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketType};
@@ -72,6 +72,25 @@ fn record(notes: &Path) -> PathBuf {
     OsString::from_iter([notes.as_os_str(), " surveyed".as_ref()]).into()
 }
 
+/// How the name of each file of notes begins.
+pub const NOTES_PREFIX: &str = "files ";
+
+/// Whether any of the processor blades whose folders are in `services` has had a part in a trial.
+pub fn has_had_any(services: &Path) -> bool {
+    let list = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    list(services).flat_map(|it| list(&it.path())).any(|it| it.file_name().to_string_lossy().starts_with(NOTES_PREFIX))
+}
+
+/// The loop devices under these folders.
+pub fn devices(volumes: &[PathBuf]) -> anyhow::Result<Vec<u32>> {
+    let find = |folder: &PathBuf| {
+        let number = loop_device::number(fs::metadata(folder)?.dev()).filter(|it| loop_device::LASTING.contains(it));
+        number
+            .with_context(|| format!("its volume on {folder:?} did not get the loop device that it has on every host"))
+    };
+    volumes.iter().map(find).collect()
+}
+
 /// Surveys the process `first` and its descendants for a trial, or says why they cannot move. What lies on `volumes` goes along.
 pub fn take(first: Tid, volumes: &[PathBuf], notes: &Path) -> anyhow::Result<Survey> {
     // The first walk reads no file, so that a lasting refusal is cheap.
@@ -100,7 +119,9 @@ pub fn retake(first: Tid, volumes: &[PathBuf], notes: &Path, is_on_this_host: bo
 fn walk(first: Tid, volumes: &[PathBuf], earlier: Option<&Survey>) -> anyhow::Result<Survey> {
     // The paths in `/proc` have no symbolic links.
     let volumes = &Vec::from_iter(volumes.iter().map(|it| it.canonicalize().unwrap_or_else(|_| it.clone())));
-    let mut taker = Taker { survey: Survey { host: this_host()?, ..Survey::default() }, volumes, earlier };
+    let root = PathBuf::from(format!("/proc/{}/root", first.0));
+    let devices = devices(&Vec::from_iter(volumes.iter().map(|it| root.join(it.strip_prefix("/").unwrap_or(it)))))?;
+    let mut taker = Taker { survey: Survey { host: this_host()?, devices, ..Survey::default() }, volumes, earlier };
     let (mut queue, mut seen) = (vec![first], Seen::default());
     while let Some(id) = queue.pop() {
         queue.extend(proc::children(id, true));
@@ -273,6 +294,14 @@ pub fn identify_folders(survey: &Survey) -> Vec<Option<(u64, u64)>> {
     stored.map(|it| fs::metadata(it).ok().map(|it| identify(&it).0)).collect()
 }
 
+/// Fails if this host could not give a service's volumes their loop devices once the source has let them go.
+pub fn check_devices(Survey { host, devices, .. }: &Survey) -> anyhow::Result<()> {
+    for number in devices.iter().filter(|_| boot().is_ok_and(|own| own != host.boot)) {
+        loop_device::check_free(*number).with_context(|| format!("its volume could not have /dev/loop{number}"))?;
+    }
+    Ok(())
+}
+
 /// Fails unless this host is like the one that was surveyed, and has the same files and addresses. The file `notes` keeps
 /// this host's hashes, so that what a trial has read is not read again in the pause. Returns whether it has the same network.
 pub fn compare(survey: &Survey, notes: &Path) -> anyhow::Result<bool> {
@@ -318,7 +347,7 @@ pub fn compare_files(Survey { host, files, folders, .. }: &Survey, notes: &Path)
             alike.push(here);
         }
     }
-    if alike != known {
+    if alike != known || !notes.exists() {
         // Without them the pause is only longer.
         let _ = fs::write(notes, postcard::to_stdvec(&alike)?);
     }

@@ -174,6 +174,11 @@ pub struct Credentials {
 impl Credentials {
     const LABEL: &str = "fatewire-credentials-1";
 
+    /// The cluster's public key, which is the same on all of its hosts.
+    pub fn cluster_key(&self) -> [u8; 32] {
+        self.public
+    }
+
     /// Whom the holder acts as, unless the credentials have been revoked.
     pub fn identity(&self) -> Identity {
         self.identity.acts_as()

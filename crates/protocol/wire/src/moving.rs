@@ -11,6 +11,9 @@ use std::net::SocketAddr;
 /// The most [`Bequest::pages`]. They can list 4 GiB of local memory and tables.
 pub const INDEX_PAGES_MAX: usize = 4096;
 
+/// The cause that is recorded for the end of a source's task.
+pub const TAKEN_AWAY: &str = "its program was taken away for a move";
+
 /// Says where in a private region its program's state begins.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
@@ -39,6 +42,8 @@ pub struct Survey {
     pub addresses: [Vec<SocketAddr>; 2],
     /// The type and the abstract name of each Unix socket that has one.
     pub names: Vec<(u32, Vec<u8>)>,
+    /// The loop device of each of its volumes. Programs tell files apart by their devices, so the heir must have the same.
+    pub devices: Vec<u32>,
 }
 
 /// What must be alike on two hosts, and what tells them apart.

@@ -211,6 +211,7 @@ impl Supervisor<'_> {
             Ok((bequest, stored)) => {
                 // The program's end frees its other slots, and those may be discarded before the rack has fenced this task.
                 std::mem::forget((groundwork, snapshots, stored));
+                self.tree.tracer.keep_mutexes(&processes).map_err(|error| self.give_up(error))?;
                 self.task.moved(serial, Ok(bequest));
                 self.tree.before_failure(|| {});
                 self.tree.pager().shut_down();

@@ -75,7 +75,7 @@ pub fn restore(
     movable: Option<&Movable>,
     sockets: BTreeMap<u64, OwnedFd>,
 ) -> anyhow::Result<(Beginning<'static>, SystemTime)> {
-    let Movable { criu, notes, .. } = movable.context("it does not run as root on this host")?;
+    let Movable { criu, notes, volumes, .. } = movable.context("it does not run as root on this host")?;
     let mut events: Events = task.events()?;
     let mut wait = || match events.next(Some(POLL)) {
         Some(Event::Held(number)) => task.frozen(number),
@@ -88,6 +88,7 @@ pub fn restore(
     let Will { first, mut processes, lists, holds, images, survey, folders, paused } =
         postcard::from_bytes(&std::mem::take(&mut inheritance.state))?;
     let is_same_host = beside(|| survey::compare(&survey, notes), &mut wait)??;
+    anyhow::ensure!(survey::devices(volumes)? == survey.devices, "its volumes have other devices here");
     let mut run = criu.restore(images)?;
     let (tables, region) = beside(|| inheritance.read_tables(remote, &lists), &mut wait)??;
     processes.iter_mut().zip(tables).for_each(|(process, table)| process.remote = table);

@@ -135,6 +135,12 @@ pub struct ServiceStatus {
     pub is_leaving: bool,
     /// Whether the present attempt follows a move or a replacement.
     pub is_moved: bool,
+    /// Whether its program is saved in the rack, and waits for an heir.
+    pub is_carried: bool,
+    /// Whether its class had `movable = true` and `restart = true`.
+    pub is_movable: bool,
+    /// Whether its launch and its user let it move with its memory. Its program or the other host may still refuse.
+    pub can_carry: bool,
     /// Why the present attempt did not leave when it was last told to.
     pub why_stayed: Option<String>,
     /// The host of its processor blade.

@@ -18,20 +18,32 @@ const FIRST_PID: u32 = 2;
 impl Rack {
     /// Why a service cannot move with its memory, whatever the other host.
     pub(super) fn check_can_carry(&self, service: &Service) -> CommandResult {
+        let is_running = service.task.is_some_and(|task| self.state.tasks.contains_key(&task));
+        let why = self.lasting_obstacle(service).or((!is_running).then_some("it is not running"));
+        why.map_or(Ok(()), |why| invalid(format!("{} cannot move with its memory, because {why}", service.name)))
+    }
+
+    /// What keeps a service from ever moving with its memory.
+    pub(super) fn lasting_obstacle(&self, service: &Service) -> Option<&'static str> {
         let task = service.task.and_then(|task| Some((self.view().tasks.get(&task)?, self.state.tasks.get(&task)?)));
-        let why = match (service.program(), task) {
+        Some(match (service.program(), task) {
             _ if !service.is_movable => "its class lacked `movable = true` or `restart = true` when it was detached",
             (None, _) => "it is a mount",
-            (_, None) => "it is not running",
             (Some(program), _) if !program.maps.is_empty() => "it has a `--map`",
             (_, Some((_, info))) if info.group.is_some() => "it is in a group",
             _ if service.is_tied || !service.volumes.is_empty() || !service.folders().is_empty() => {
                 "it uses a mount of its host"
             }
             (_, Some((row, _))) if !self.is_root_on(service, row.processor) => "it does not run as root",
-            _ => return Ok(()),
-        };
-        invalid(format!("{} cannot move with its memory, because {why}", service.name))
+            _ => return None,
+        })
+    }
+
+    /// Whether a service could stay root's if it left. That is not ruled out while it has no place at all.
+    pub(super) fn has_root_elsewhere(&self, service: &Service) -> bool {
+        let places = if service.is_movable { self.places_for(service, service.task) } else { Vec::new() };
+        service.program().is_some_and(|it| it.user.as_ref().is_none_or(|user| user == super::hosts::ROOT))
+            && (places.is_empty() || places.iter().any(|part| self.is_root_on(service, *part)))
     }
 
     pub(super) fn is_root_on(&self, service: &Service, part: PartId) -> bool {

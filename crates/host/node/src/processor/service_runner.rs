@@ -245,7 +245,7 @@ impl ServiceRunner {
 
     /// The file in which this host notes the hashes of what a moving service has open.
     fn notes(&self, row: &ServiceRow) -> PathBuf {
-        self.keys.join(format!("files {} {}", row.tenant, row.name))
+        self.keys.join(format!("{}{} {}", fatewire_checkpoint::survey::NOTES_PREFIX, row.tenant, row.name))
     }
 
     /// The path of a service's locker, which is the same for all of this host's processor blades.

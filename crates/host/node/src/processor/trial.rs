@@ -30,7 +30,10 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
     }
     let mut keeps_connections = false;
     if let Some(survey) = survey {
-        let outcome = Criu::of_this_process().check().and_then(|()| survey::compare(survey, notes));
+        let outcome = Criu::of_this_process()
+            .check()
+            .and_then(|()| survey::check_devices(survey))
+            .and_then(|()| survey::compare(survey, notes));
         keeps_connections = outcome.map_err(|why| io::Error::other(format!("{why:#}")))?;
     }
     let mut command = Command::new("/proc/self/exe");

@@ -165,6 +165,19 @@ impl Tracer {
         processes.iter().flat_map(|it| &it.threads).try_for_each(SavedThread::give_back)
     }
 
+    /// Sees to it that the death of a parked program marks no mutex as abandoned, since its heir holds them on.
+    pub fn keep_mutexes(&self, processes: &[SavedProcess]) -> io::Result<()> {
+        const HEAD_BYTES: u64 = 24;
+        for process in processes {
+            take_back(&process.threads)?;
+            let first = Caller::new(Tid(process.id))?;
+            for caller in process.thread_ids().map(|id| first.for_thread(id)) {
+                caller.call(libc::SYS_set_robust_list, [0, HEAD_BYTES, 0, 0, 0])?;
+            }
+        }
+        Ok(())
+    }
+
     /// Kills a program that may be parked in whole or in part. It is traced again first, so that its end is seen as usual.
     pub fn kill_parked(&mut self) {
         let is_lost = |id: &Tid| id.seize().is_err() && proc::tracer(*id) != Some(Tid::own_process().0);

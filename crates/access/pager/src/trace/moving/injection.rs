@@ -56,6 +56,11 @@ impl Caller {
         Ok(Self { id, instruction: vdso + offset as u64 })
     }
 
+    /// Another thread of the same process.
+    pub fn for_thread(&self, id: Tid) -> Self {
+        Self { id, ..*self }
+    }
+
     pub fn call(&self, number: i64, [rdi, rsi, rdx, r10, r8]: [u64; 5]) -> io::Result<u64> {
         let (id, rip, rax) = (self.id, self.instruction, number.cast_unsigned());
         id.set_registers(&Registers {
