@@ -1,11 +1,7 @@
 """After a cold start the rack waits for a storage blade, and starts nothing. A Redis still serves. `move` must be refused, or Redis must serve again.
 
-Promise: docs/moving.md, "The service runs on" after a refusal, and docs/apply.md, "Draining": a service is stopped only if it has a place to start.
-Cause (read): `must_wait` in crates/core/control-state/src/roll_call.rs:45 lacks `MoveService`, but the heir's admission waits.
-
-MODE=drain drains a service that is not movable, whose memory then goes too. CONTROL=1 starts the storage blade again first."""
+MODE=drain drains a service that is not movable, whose memory would go too. CONTROL=1 starts the storage blade again first."""
 # id: move-9 at 27a980e6
-# expected to fail: `move` or `drain` stops a healthy service, which stays down.
 # variants: MODE=drain
 # one way: a movable service is always traced
 

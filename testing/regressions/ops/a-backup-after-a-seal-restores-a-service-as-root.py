@@ -1,20 +1,8 @@
-"""A tenant's service must not start as root because a seal has taken the tenant's user away.
+"""A tenant's service must not be restored as root because a seal has taken the tenant's user away.
 
-Promises: after `proceed --accept-loss`, "no service of a tenant that had a user ... starts until `tenant user` has named its
-user again" (docs/restoring.md), and a backup has "the tenants' quotas, users and revocations" (docs/backups.md).
-
-Root detaches a service for the tenant ann, whose user is `nobody`. The controller's log goes back, and the operator accepts the
-loss, so the service waits. The operator takes a backup, and restores it into a new cluster. The service starts there as root,
-and reads the cluster's secret. Neither command says anything.
-
-Cause (read): the seal empties `services.users` and notes the tenant in `roll.unsure_users`
-(crates/core/control-state/src/roll_call.rs:149). `Rack::inventory` saves only the first
-(crates/core/control-state/src/report/inventory.rs:91), so the restored service runs as its caller.
-
-CONTROL=1 keeps the logs."""
+Root detaches a service for a tenant whose user is `nobody`. The operator accepts a loss, takes a backup, and restores it into a new
+cluster. CONTROL=1 keeps the logs."""
 # id: ops-1 at 27a980e6
-# expected to fail: A tenant's service is restored as root, and reads the secret.
-# loss: security
 
 import shutil
 

@@ -1,20 +1,8 @@
 """`backup` must not replace a backup whose restore was interrupted while it filled the volumes.
 
-Promises: a folder that has "a backup whose restore is unfinished" is refused, and an interrupted restore is repeated: before the
-volumes have appeared, the repeat "fills them again" (docs/backups.md).
-
-A volume is deleted by mistake. Its `restore` is interrupted while it copies, which is where it spends nearly all its time. The
-nightly `backup` then runs into the same folder, exits with 0, and deletes the volume's chunks. The repeated `restore` exits with 0
-too, and removes the half-filled copy. The volume is gone for good.
-
-Cause (read): the rack's record of a restore is first written by `PutBack`, after the fill
-(crates/fatewire/src/backup/restore.rs, `put_volumes`). crates/fatewire/src/backup/save.rs:108 looks only at that record, and not at
-the staged volumes that the rack has.
-
-CONTROL=1 leaves out the nightly backup."""
+A volume is deleted by mistake, and its `restore` is interrupted. The nightly `backup` then runs into the same folder. The repeated
+`restore` must bring the volume back. CONTROL=1 leaves out the nightly backup."""
 # id: ops-19 at 27a980e6
-# expected to fail: `backup` erases a volume's only copy, and the repeated `restore` exits with 0.
-# loss: lost data
 
 import os
 import signal

@@ -1,20 +1,8 @@
-"""A log that has gone back must seal its rack, also if the storage blades' `seal` files cannot be read.
+"""A rack must not serve a log that has gone back, also if the storage blades' `seal` files cannot be read.
 
-Promises: "A part that knows of a command which the log lacks seals its rack" (docs/restoring.md), a read is never stale
-(docs/promises.md), and revoked credentials work nowhere (docs/cluster.md).
-
-After the logs were copied, the operator revokes a tenant's credentials and restores a backup, and a client flushes a write to the
-restored volume. The old logs are put back, and each storage blade's one-block `seal` file is overwritten (MODE=missing deletes
-it). `up` succeeds and `status` says `healthy`. The volume reads as before the restore, and the revoked credentials work.
-
-Cause (read): `Seal::open` takes a block that it cannot read or decode for "no stamp" (crates/host/disk/src/seal.rs:36-39), though
-`pages` shows that the store has been in use. The roll call takes no stamp for agreement
-(crates/core/control-state/src/roll_call.rs:94).
-
-CONTROL=1 leaves the `seal` files alone."""
+The logs forget a revocation and a restore, and each `seal` file is overwritten. MODE=missing deletes them, and CONTROL=1 leaves
+them alone."""
 # id: ops-5 at 27a980e6
-# expected to fail: An old log is not sealed: data is stale and a revoked key works (R10).
-# loss: wrong answer
 # variants: MODE=missing
 
 import os

@@ -1,18 +1,7 @@
-"""A `restore` that exits with 0 must have started the backup's services.
-
-Promises: `restore` puts back each saved service, and fails if one has not started (docs/backups.md).
-
-Two tenants are restored at once from two backups, with `restore monday --only shop` and `restore tuesday --only blog`. Both exit
-with 0, and the first prints "services 12". But most of shop's services never start, and `status` says `healthy`.
-
-Cause (read): a rack has one `last_restore`, which the second command's `PutBack` overwrites
-(crates/core/control-state/src/restore.rs:46). The first command's `RestoreService` is then refused as `Stale` (restore.rs:64),
-and crates/fatewire/src/backup/restore.rs:483 takes that for "started or stopped since", and reports success.
+"""A `restore` that exits with 0 must have started the backup's services, also beside a restore of another backup.
 
 CONTROL=1 runs the two commands one after the other."""
 # id: ops-2 at 27a980e6
-# expected to fail: `restore` exits with 0, with 2 of 12 services started.
-# loss: wrong answer
 
 
 from harness import CONTROL, PIPED, Rack, main, say, wait

@@ -1,17 +1,5 @@
-"""A tenant's `events` must not name other tenants or their Unix users.
-
-Promise: a tenant "sees each part's totals, but no names" (docs/security.md), and its listings show only its own
-(docs/operations.md).
-
-After a seal, every tenant's `events` has "tenant NAME has lost its user; `fatewire tenant user NAME USER` gives it back" for
-every other tenant.
-
-Cause (read): crates/core/control-state/src/roll_call.rs:152 logs it as an event of no tenant's.
-
-CONTROL=1 keeps the logs."""
+"""A tenant's `events` must not name other tenants or their Unix users, also after a seal. CONTROL=1 keeps the logs."""
 # id: ops-10 at 27a980e6
-# expected to fail: `events` shows other tenants' names and users.
-# loss: security
 
 import shutil
 

@@ -1,19 +1,8 @@
 """After an accepted loss, no service of a tenant other than `default` may start until `tenant user` has been given again.
 
-Promise: "No service of a tenant that had a user, or of any other but `default`, starts until `tenant user` has named its user
-again, or none" (docs/restoring.md; CHANGELOG.md says the same).
-
-The tenant ann gets her user and her file after the logs were copied. The logs are put back, the operator accepts the loss, and
-gives the lost `apply` again. The service starts at once, as root, and can read the cluster's secret. MODE=wiped shows the same
-for every tenant when the logs are lost.
-
-Cause (read): the seal marks only the tenants that the old log knows, by a service or a user
-(crates/core/control-state/src/roll_call.rs:148). The tenant whose `tenant user` was itself lost is the one that it misses.
-
-CONTROL=1 keeps the logs."""
+The log has forgotten both the tenant's user and its services, and the operator gives the lost `apply` again. MODE=wiped loses the
+whole log, and CONTROL=1 keeps it."""
 # id: ops-4 at 27a980e6
-# expected to fail: After `--accept-loss`, `apply` runs a tenant's service as root.
-# loss: security
 # variants: MODE=wiped
 
 import shutil

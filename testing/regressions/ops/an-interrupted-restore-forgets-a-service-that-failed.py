@@ -1,19 +1,8 @@
 """The repeat of an interrupted restore must try a service again whose program had not run.
 
-Promise: "If the command is interrupted or fails, repeat it." The repeat "finishes the rest" (docs/backups.md).
-
-The new host lacks the program of the backup's first service, so `restore` prints "cannot start task server", and goes on to the
-others. The operator presses Ctrl-C, installs the program, and repeats the command. That prints "services 13" and exits with 0,
-`status` says `healthy`, and the server never starts. A later `backup` would then drop it for good.
-
-Cause (read): `RestoreService` takes the service out of the rack's record as it places it
-(crates/core/control-state/src/restore.rs:67). One that could not start is put back only by the command's last step
-(crates/fatewire/src/backup/restore.rs:447), which an interruption skips.
-
+The operator presses Ctrl-C at "cannot start task server", installs the program, and repeats the command.
 CONTROL=1 lets the first command end by itself."""
 # id: ops-7 at 27a980e6
-# expected to fail: A repeated restore exits with 0, and skips a service that had failed.
-# loss: wrong answer
 
 import shutil
 import signal

@@ -1,21 +1,8 @@
 """Repeating an unfinished restore must leave the restored volumes as they now are, and start no service twice.
 
-Promise: the repeat "finishes the rest, and starts no service a second time ... It leaves the restored volumes as they are
-now" (docs/backups.md).
-
-`restore monday --only shop` puts shop's volume in place and runs its job, but one service lacks its program, so the command
-says "repeat the command to try only those again". Shop books an order on the volume. The operator restores one volume of
-another tenant from another backup, installs the program, and repeats the first command. That replaces the volume with
-Monday's, so the order is only in `books@replaced-1`, and runs the job again.
-
-Cause (read): a rack has one `last_restore`. crates/fatewire/src/backup/restore.rs:174 protects it only from restores of the
-same backup (`starts_with(&origin_of(id))`), so one of any other backup overwrites it
-(crates/core/control-state/src/restore.rs:46), and the repeat begins anew.
-
-CONTROL=1 leaves out the other restore."""
+One service lacks its program, so the command fails. Before its repeat, the tenant writes to its volume, and the operator restores
+another tenant's volume from another backup. CONTROL=1 leaves out the other restore."""
 # id: ops-3 at 27a980e6
-# expected to fail: A repeated restore sets later writes aside, and runs a job twice.
-# loss: wrong answer
 
 import shutil
 

@@ -1,22 +1,13 @@
 """`restore` must not start a tenant's service as the Unix user that another tenant's service runs as, unasked.
 
-Promises: a restored service "starts as if its user had detached it" (docs/backups.md), and "a new task is refused if it would run
-as its caller while another tenant's task does too" (docs/services.md).
-
 Each of two clusters has one tenant without a user, whose service the user `nobody` has detached. One is backed up and restored
-into the other. A `run --detach` would be refused there, but `restore` starts the service without a word. It then lists the
-other tenant's volumes with that one's credentials.
-
-Cause (read): crates/core/control-state/src/services.rs:283 skips `check_own_user` for a restored service.
-
-CONTROL=1 gives the restored tenant a user of its own first."""
+into the other. With MODE=named each has been given that user. CONTROL=1 gives the restored tenant a user of its own first."""
 # id: ops-15 at 27a980e6
-# expected to fail: Two tenants get one Unix user.
-# loss: security
+# variants: MODE=named
 
 import os
 
-from harness import CONTROL, FATEWIRE, NOBODY, Rack, main, say, wait
+from harness import CONTROL, FATEWIRE, MODE, NOBODY, Rack, main, say, wait
 
 SHAPE = "--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 1
 
@@ -25,6 +16,8 @@ def test():
     with Rack(*SHAPE) as old, Rack(*SHAPE) as new:
 
         def detach(rack, tenant, script):
+            if MODE:
+                rack("tenant", "user", tenant, "nobody")
             rack("credentials", "--tenant", tenant, "--out", key := rack.root / "key")
             os.chown(key, NOBODY, NOBODY)
             caller = {"user": NOBODY, "group": NOBODY, "extra_groups": [], "cwd": "/"}

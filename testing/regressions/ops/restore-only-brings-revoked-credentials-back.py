@@ -1,22 +1,12 @@
 """`restore --only TENANT` must end the credentials that an accepted loss had revoked, as a whole restore does.
 
-Promises: `--only TENANT` restores that tenant's "revocations", and in a cluster with the same secret "the credentials that were
-revoked then are revoked again" (docs/backups.md).
-
-An accepted loss has revoked every tenant's credentials. The cluster is backed up, and later rebuilt on empty disks with its old
-secret. After `restore --only ann`, her revoked key works again, and exports her restored volume.
-
-Cause (read): that revocation is stored under the name `*`, and crates/fatewire/src/backup/selection.rs:43 keeps only the tenant's
-own entry.
-
-CONTROL=1 restores the whole backup."""
+The cluster is rebuilt on empty disks with its old secret. MODE=volume restores one volume, and CONTROL=1 the whole backup."""
 # id: ops-11 at 27a980e6
-# expected to fail: A revoked key works again.
-# loss: security
+# variants: MODE=volume
 
 import shutil
 
-from harness import CONTROL, Rack, main, need, sh
+from harness import CONTROL, MODE, Rack, main, need, sh
 
 SHAPE = "--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 1
 REPLICAS = "ctl0", "ctl1", "ctl2"
@@ -42,7 +32,7 @@ def test():
         rack("down")
         shutil.rmtree(rack.dir / "parts")
         rack.up_again()
-        rack("restore", rack.root / "saved", *(() if CONTROL else ("--only", "ann")))
+        rack("restore", rack.root / "saved", *(() if CONTROL else ("--only", "ann/data" if MODE else "ann")))
         return (is_taken := works()), f"the revoked key exports the restored volume: {is_taken}"
 
 

@@ -1,19 +1,7 @@
-"""A rack that is added after an accepted loss runs a tenant's detached job as root, though the first rack refuses it for lack of a user.
+"""A rack that is added after an accepted loss must not run the job of a tenant that has lost its user as root.
 
-Tenant ann has the user `nobody`. A forced recovery seals the rack, which takes that user away until the operator names it again. `up --racks 2`
-then adds a rack. There the operator's `run --detach --tenant ann` starts as root.
-
-Promises: docs/restoring.md ("No service of a tenant that had a user ... starts until `tenant user` has named its user again"), and
-docs/cluster.md (an added rack has the others' users before any part joins).
-
-Cause (read): the seal moves the tenant from `users` to `unsure_users` (control-state/src/roll_call.rs:148), and `Policy` (policy.rs:122) brings only the users
-to a new rack. It could copy the marks too.
-
-CONTROL=1 names the user again before the rack is added.
-"""
+CONTROL=1 names the user again before the rack is added."""
 # id: recover-7 at 27a980e6
-# expected to fail: A tenant's job runs as root.
-# loss: security
 
 from forgetting import SMALL, lose_the_others, take_one_away
 from harness import CONTROL, Rack, main, need, until

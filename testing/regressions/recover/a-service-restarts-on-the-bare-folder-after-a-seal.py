@@ -1,22 +1,8 @@
-"""After an accepted loss, a service starts before its mount. It finds none of its synced files, and syncs new ones to the bare folder.
+"""After an accepted loss, a service must wait for a mount whose first use the log has forgotten.
 
-A restarting service first opens a file on a `volume mount` some time after its start. The log goes back to between the two, and
-the operator follows docs/restoring.md: `down`, put the logs back, `up`, `proceed --accept-loss`. The service starts at once, counts 0 of
-its 3 synced lines, and syncs more lines to the host's disk. The operator's new mount then covers them, and `status` says `healthy`.
-With MODE=forced the loss is a forced recovery, and the mount restarts by itself. The service is quicker, gets EIO from the dead mount, and
-exits for good. That is a race, which showed in two runs of three.
-
-Promises: docs/services.md ("The service starts only when each [mount that it has used] has a live volume"), and docs/restoring.md (a sealed
-rack "trusts nothing that [a lost command] could have changed", and "Services start again").
-
-Cause (read): only the log records the mounts that a service has used (control-state/src/mounts.rs:61), and `seal` (roll_call.rs:126) trusts
-that record. A seal could count each service as a user of every mount that its tenant has on its host.
-
-CONTROL=1 lets the log go back only to after the first open.
-"""
+It would otherwise find none of its synced files, and sync new ones to the bare folder. With MODE=forced the loss is a forced recovery,
+and the mount restarts by itself. CONTROL=1 lets the log go back only to after the first open."""
 # id: recover-2 at 27a980e6
-# expected to fail: A service starts before its mount, and syncs to the bare folder (K15). Beside a dead mount it gets EIO and exits for good.
-# loss: lost data
 # variants: MODE=forced
 
 import shutil

@@ -188,6 +188,7 @@ impl Rack {
             | Command::Retired(Retired::SetQuota { .. })
             | Command::ChangeQuota { .. }
             | Command::SetUser { .. }
+            | Command::DoubtUsers(_)
             | Command::SizePool { .. }
             | Command::SealService { .. }
             | Command::Revoke { .. }

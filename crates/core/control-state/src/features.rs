@@ -98,6 +98,13 @@ pub enum Feature {
     /// A group that still lacks the copy of a memory blade that went silent is rebuilt there, if that blade is back.
     #[n(3100)]
     Seeds,
+    /// Each restore has its own record.
+    #[n(4300)]
+    OwnRecords,
+    /// A seal doubts the users of tenants that the log does not know, and the mounts that services have used. A service that is
+    /// restored or replaced may not come to share another tenant's user. A held rack moves nothing.
+    #[n(4301)]
+    WiderDoubts,
 }
 
 impl Feature {

@@ -130,7 +130,8 @@ impl Rack {
         Self::restore(State::new(settings))
     }
 
-    fn restore(state: State) -> Self {
+    fn restore(mut state: State) -> Self {
+        state.restores.extend(state.last_restore.take());
         Self { index: Index::of(&state), state, changes: Vec::new() }
     }
 
@@ -256,7 +257,7 @@ impl Rack {
             Command::AddService { processor, caller, service } => {
                 let tenant = service.tenant.clone();
                 let placed = self.add_service(processor, caller, *service, Past::default())?;
-                self.release_from_restore(tenant, placed.name.clone());
+                self.release_from_restores(&(tenant, placed.name.clone()));
                 return Ok(Some(Reply::Placed(placed)));
             }
             Command::PutBack { volumes, record } => self.put_back(&volumes, record)?,
@@ -313,10 +314,11 @@ impl Rack {
             Command::ReportAttempt { service, attempt, news } => self.report_attempt(service, attempt, news),
             Command::RemoveService { tenant, name } => {
                 self.remove_service(&tenant, &name)?;
-                self.release_from_restore(tenant, name);
+                self.release_from_restores(&(tenant, name));
             }
             Command::Revoke { tenant, generation } => self.revoke(tenant, generation)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
+            Command::DoubtUsers(tenants) => self.doubt_users(tenants),
             Command::SealService { service, sealed } => self.seal_service(service, sealed),
             Command::Resize { task, cap } => self.resize(task, cap)?,
             Command::SizePool { host, bytes } => self.size_pool(&host, bytes)?,

@@ -115,16 +115,19 @@ impl Rack {
 
     /// What a new rack inherits from this one.
     pub fn policy(&self) -> Policy {
-        let State { spec, quotas, services, view, .. } = &self.state;
+        let State { spec, quotas, services, view, roll, .. } = &self.state;
         Policy {
             spec: spec.clone(),
             quotas: quotas.clone(),
             users: services.users.clone(),
             generations: view.generations.clone(),
+            unsure_users: roll.unsure_users.clone(),
+            sure_users: roll.sure_users.clone(),
         }
     }
 
-    pub(crate) fn inherit_policy(&mut self, Policy { spec, quotas, users, generations }: Policy) -> CommandResult {
+    pub(crate) fn inherit_policy(&mut self, policy: Policy) -> CommandResult {
+        let Policy { spec, quotas, users, generations, unsure_users, sure_users } = policy;
         if self.has_parts() {
             return Ok(());
         }
@@ -140,6 +143,11 @@ impl Rack {
         }
         for (tenant, user) in users {
             self.state.services.users.entry(tenant).or_insert(user);
+        }
+        self.doubt_users(unsure_users);
+        if let Some(mut theirs) = sure_users {
+            theirs.retain(|tenant| !self.is_user_unknown(tenant));
+            self.state.roll.sure_users = Some(theirs);
         }
         for (tenant, theirs) in quotas {
             let Quota { memory, storage, tasks, regions, local, bandwidth } = self.quota(&tenant);

@@ -10,6 +10,12 @@ use fatewire_wire::view::{GroupRow, RegionRow, RegionState};
 use fatewire_wire::{Incarnation, RegionId, TenantId};
 use std::collections::BTreeSet;
 
+/// The most that all records may hold, counting one for each and one for each of its services.
+const ENTRIES_MAX: usize = 8192;
+
+/// How many finished records are kept. The repeat of a restore that is unfinished in another rack needs its own.
+const FINISHED_MAX: usize = 256;
+
 impl Rack {
     /// Whether `tenant` holds only copies of other tenants' volumes, which have already passed the checks on those.
     pub(crate) fn holds_copies(&self, tenant: &str) -> bool {
@@ -28,6 +34,17 @@ impl Rack {
         if names.len() < volumes.len() || ids.len() < moves.iter().map(|(_, old)| 1 + old.iter().len()).sum() {
             return invalid("a restore names each volume once");
         }
+        let earlier = self.record_of(&record.origin).cloned();
+        if self.has(Feature::OwnRecords) {
+            let has_origin = |id| self.state.regions[&id].origin.as_ref().is_some_and(|it| it.name == record.origin);
+            if moves.iter().any(|(_, replaced)| replaced.is_some_and(has_origin)) {
+                return invalid("another command has just restored the same volumes");
+            }
+            let entries: usize = self.state.restores.iter().chain([&record]).map(|it| 1 + it.services.len()).sum();
+            if earlier.is_none() && entries > ENTRIES_MAX {
+                return Err(Refusal::Full("too many restores are unfinished; repeat some of those first".into()));
+            }
+        }
         for (volume, (id, replaced)) in volumes.iter().zip(moves) {
             if let Some(old) = replaced {
                 self.cuts_of(old).into_iter().for_each(|cut| _ = self.drop_cut(cut));
@@ -37,17 +54,22 @@ impl Rack {
             self.hand_over(id, volume, &record.origin);
         }
         // A repeated restore may have read the record just before a service left it.
-        if let Some(old) = self.state.last_restore.as_ref().filter(|it| it.origin == record.origin)
-            && self.has(Feature::RestoredOnce)
-            && !record.has_ended
-        {
-            record.services.retain(|it| old.services.contains(it));
+        if let Some(earlier) = earlier.filter(|_| self.has(Feature::RestoredOnce) && !record.has_ended) {
+            record.services.retain(|it| earlier.services.contains(it));
         }
-        self.state.last_restore = Some(record);
+        let (keeps_others, records) = (self.has(Feature::OwnRecords), &mut self.state.restores);
+        records.retain(|it| keeps_others && it.origin != record.origin);
+        records.push(record);
+        let surplus = records.iter().filter(|it| it.is_finished()).count().saturating_sub(FINISHED_MAX);
+        records.extract_if(.., |it| it.is_finished()).take(surplus).for_each(drop);
         Ok(())
     }
 
-    /// Starts a service that the last restore has yet to start.
+    fn record_of(&mut self, origin: &str) -> Option<&mut Record> {
+        self.state.restores.iter_mut().find(|it| it.origin == origin)
+    }
+
+    /// Starts a service that its restore has yet to start.
     pub(crate) fn restore_service(
         &mut self,
         via: &str,
@@ -60,12 +82,24 @@ impl Rack {
             return self.add_service(processor, caller, service, past);
         }
         let key = (service.tenant.clone(), service.name.clone().unwrap_or_default());
-        if self.state.last_restore.as_ref().is_none_or(|it| !it.services.contains(&key)) {
-            return Err(Refusal::Stale(self.view().version));
+        let is_own = |it: &Record| past.restore.as_ref().is_none_or(|origin| it.origin == *origin);
+        let own = self.state.restores.iter().position(is_own);
+        if own.is_none() && past.restore.is_some() {
+            return invalid("the rack has no record of this restore, as when its log has gone back");
         }
+        let own = own.filter(|own| self.state.restores[*own].services.contains(&key));
+        let own = own.ok_or(Refusal::Stale(self.view().version))?;
         let placed = self.add_service(processor, caller, service, past)?;
-        self.state.last_restore.iter_mut().for_each(|it| _ = it.services.remove(&key));
+        // A command that may still be running must find out for itself that the name is taken.
+        for (_, record) in self.state.restores.iter_mut().enumerate().filter(|(nth, it)| *nth == own || it.has_ended) {
+            record.services.remove(&key);
+        }
         Ok(placed)
+    }
+
+    /// Has a repeat of the restore `origin` try a service again whose program has never run.
+    pub(crate) fn return_to_restore(&mut self, origin: &str, service: (String, String)) {
+        self.record_of(origin).map(|record| record.services.insert(service));
     }
 
     /// Returns the staged volume, and the one that it replaces.
@@ -111,10 +145,10 @@ impl Rack {
         self.log_region(id, "was restored from a backup");
     }
 
-    /// Takes a service that has been detached or stopped by hand out of the record of the last restore.
-    pub(crate) fn release_from_restore(&mut self, tenant: String, name: String) {
-        if let Some(record) = &mut self.state.last_restore {
-            record.has_ended |= record.services.remove(&(tenant, name)) && record.services.is_empty();
+    /// Takes a service that has been detached or stopped by hand out of the restores' records.
+    pub(crate) fn release_from_restores(&mut self, service: &(String, String)) {
+        for record in self.state.restores.iter_mut().filter(|it| !it.is_filling) {
+            record.has_ended |= record.services.remove(service) && record.services.is_empty();
         }
     }
 }

@@ -39,18 +39,49 @@ pub(crate) struct Roll {
     /// The volumes whose growth the log may have forgotten. New extents would read as zeros in place of the forgotten ones.
     #[cbor(n(5), default)]
     pub unsure_sizes: BTreeSet<RegionId>,
+    /// If there has been a seal, the only tenants that are known to have no user. The log may have forgotten a whole tenant.
+    #[n(4300)]
+    pub sure_users: Option<BTreeSet<String>>,
+    /// The absent blades that have answered, but have lost their stamps.
+    #[cbor(n(4301), default)]
+    unreadable: BTreeSet<PartId>,
 }
 
-/// Whether a command starts work, or settles something by rows that may be out of date.
-fn must_wait(sender: &Identity, command: &Command) -> bool {
-    use Command::*;
-    sender.is_revocable()
-        || matches!(command, AddTask { .. } | AddAttempt { .. } | AddService { .. } | RestoreService { .. })
-        || matches!(command, Create(_) | Delete { .. } | Untaint(_) | Reset(_) | GrowVolume { .. } | Cut(_))
-        || matches!(command, Choose { .. } | DeleteCopy { .. } | Prune(_) | PutBack { .. } | CutTogether { .. })
+impl Roll {
+    /// The operator has named the user of `tenant`, or none.
+    pub fn trust_user(&mut self, tenant: String) {
+        self.unsure_users.remove(&tenant);
+        self.sure_users.as_mut().map(|sure| sure.insert(tenant));
+    }
 }
 
 impl Rack {
+    /// Whether a held rack takes a command. It takes none that starts work, that stops work which would have to start again, or
+    /// that settles something by rows which may be out of date.
+    #[rustfmt::skip]
+    fn is_taken_while_held(&self, command: &Command) -> bool {
+        use Command::*;
+        match command {
+            // Parts join, answer, and report what has happened.
+            Join(_) | Rejoin { .. } | Answer { .. } | Promote { .. } | Vouch { .. } | Declare { .. } | ConfirmDeath { .. }
+            | ChangeLeaseLength { .. } | SetTiming { .. } | ReportCompared { .. } | ReportGoneBack | ReportSlowness { .. }
+            | ReportShortage { .. } | ChangeGroup { .. } | FinishRebuild { .. } | FinishRebuildWithCorruptPages { .. }
+            | AbandonRebuild { .. } | EndCut { .. } | Flushed { .. } | Survey { .. } | Balance { .. } | Tick | Retired(_) => true,
+            // The tasks that have outlived the cold start go on, and end.
+            Map { .. } | Unmap { .. } | Grow { .. } | Shrink { .. } | Resize { .. } | Lock { .. } | SetMounted { .. }
+            | UseMount { .. } | NeedMount { .. } | Condemn { .. } | EndTasks { .. } | EndAttempts(_) | ReportAttempt { .. }
+            | FenceExports { .. } => true,
+            // The operator ends the wait, and puts things right before anything starts.
+            Proceed { .. } | DeclareDead { .. } | Remove(_) | Drain(_) | Undrain(_) | EndBriefDrain(_) | RemoveService { .. }
+            | SetTerms { .. } | SealService { .. } | SetUser { .. } | DoubtUsers(_) | Revoke { .. } | ChangeQuota { .. }
+            | ApplySpec { .. } | InheritPolicy(_) | SizePool { .. } | ChangeFabric(_) => true,
+            MoveService { .. } | Move { .. } | DrainBriefly(_) => !self.has(Feature::WiderDoubts),
+            AddTask { .. } | AddAttempt { .. } | AddService { .. } | RestoreService { .. } | PutBack { .. } | Create(_)
+            | Delete { .. } | Untaint(_) | Reset(_) | GrowVolume { .. } | Cut(_) | CutTogether { .. } | Choose { .. }
+            | DeleteCopy { .. } | Prune(_) => false,
+        }
+    }
+
     /// The parts that must answer in a new era: those that may be running tasks or have copies.
     pub(crate) fn begin_roll_call(&mut self) -> BTreeSet<PartId> {
         self.state.roll.long_absent = self.view().era.absent.clone();
@@ -68,6 +99,7 @@ impl Rack {
     pub(crate) fn edit_era(&mut self, edit: impl FnOnce(&mut Era)) {
         let mut era = self.view().era.clone();
         edit(&mut era);
+        self.state.roll.unreadable.retain(|part| era.absent.contains(part));
         if era != self.view().era {
             self.state.services.unsettled |= self.view().era.is_held();
             self.record(Change::Era(era));
@@ -91,6 +123,14 @@ impl Rack {
 
     /// Hears what a part knows of the log, as it joins or enters a new era.
     pub(crate) fn answer(&mut self, name: &str, kind: PartKind, stamp: Option<Stamp>) {
+        let part = self.view().part_named(name).map(|(part, _)| part);
+        // Nothing shows whether a blade that has lost its stamp knew more, so it stays absent until the operator decides.
+        if let Some(part) = part.filter(|it| stamp == Some(Stamp::LOST) || self.state.roll.unreadable.contains(it)) {
+            if self.view().era.absent.contains(&part) {
+                self.state.roll.unreadable.insert(part);
+            }
+            return;
+        }
         if let Some(stamp) = stamp.filter(|it| self.lacks(it)) {
             self.edit_era(|era| era.has_gone_back |= kind == PartKind::Memory);
             // An earlier generation is from before a loss that the operator has accepted.
@@ -99,7 +139,7 @@ impl Rack {
                 self.seal(name);
             }
         }
-        if let Some((part, _)) = self.view().part_named(name) {
+        if let Some(part) = part {
             self.strike_from_roll(part);
         }
     }
@@ -149,11 +189,20 @@ impl Rack {
         for (tenant, user) in std::mem::take(&mut self.state.services.users) {
             let text =
                 format!("tenant {tenant} has lost its user; `fatewire tenant user {tenant} {user}` gives it back");
-            self.log(EventKind::Changed, text);
+            self.log_tenant(&tenant, text);
+        }
+        if self.has(Feature::WiderDoubts) {
+            let is_sure = !self.is_user_unknown(DEFAULT_TENANT);
+            self.state.roll.sure_users = Some(is_sure.then(|| DEFAULT_TENANT.to_owned()).into_iter().collect());
+            self.doubt_use_of_mounts();
         }
     }
 
     pub(crate) fn proceed(&mut self, accepts_loss: Option<u32>) -> CommandResult {
+        if let Some(&witness) = self.state.roll.unreadable.first().filter(|_| accepts_loss.is_some()) {
+            let witness = self.state.part_name(witness).to_owned();
+            self.seal(&witness);
+        }
         if self.view().era.seal.is_some() {
             let Some(random) = accepts_loss else { return invalid(self.why_held().expect("it is sealed")) };
             let latest = self.view().latest_generation().max(self.state.roll.lost_generation);
@@ -172,8 +221,9 @@ impl Rack {
     /// What the rack waits for, and the command that goes on without it.
     pub(crate) fn why_held(&self) -> Option<String> {
         let (era, rack) = (&self.view().era, self.state.settings.rack);
-        let absent = era.absent.iter().map(|part| self.state.part_name(*part)).collect::<Vec<_>>().join(", ");
-        let them = if era.absent.len() == 1 { "it" } else { "them" };
+        let names = |parts: &BTreeSet<_>| Vec::from_iter(parts.iter().map(|it| self.state.part_name(*it))).join(", ");
+        let silent = &era.absent - &self.state.roll.unreadable;
+        let (absent, them) = (names(&silent), if silent.len() == 1 { "it" } else { "them" });
         era.is_held().then(|| match &era.seal {
             Some(witness) => {
                 let also = if absent.is_empty() { String::new() } else { format!(", and {absent} did not answer") };
@@ -182,6 +232,11 @@ impl Rack {
                      `fatewire controller proceed --accept-loss`"
                 )
             }
+            None if silent.is_empty() => format!(
+                "after a cold start, rack {rack} cannot tell whether {WENT_BACK}, since the file `seal` of {} is damaged or \
+                 missing; run `fatewire controller proceed`, with `--accept-loss` if a log was put back or recovered",
+                names(&era.absent)
+            ),
             None => format!(
                 "after a cold start, rack {rack} waits for {absent}; start {them}, or turn {them} off for certain and run \
                  `fatewire controller proceed`"
@@ -189,9 +244,23 @@ impl Rack {
         })
     }
 
-    /// Why no program of `tenant` starts, if a seal has taken its user away.
+    /// Whether `tenant` may have had a user that the log has forgotten, or that a seal has taken away.
+    pub(crate) fn is_user_unknown(&self, tenant: &str) -> bool {
+        let Roll { unsure_users, sure_users, .. } = &self.state.roll;
+        let is_unlisted = sure_users.as_ref().is_some_and(|sure| !sure.contains(tenant));
+        unsure_users.contains(tenant) || (is_unlisted && !self.state.services.users.contains_key(tenant))
+    }
+
+    /// Takes over another rack's or a backup's doubts, about the tenants of which this rack knows no better.
+    pub(crate) fn doubt_users(&mut self, mut tenants: BTreeSet<String>) {
+        let is_sure = |tenant: &String| self.state.roll.sure_users.as_ref().is_some_and(|sure| sure.contains(tenant));
+        tenants.retain(|it| !self.state.services.users.contains_key(it) && !is_sure(it));
+        self.state.roll.unsure_users.extend(tenants);
+    }
+
+    /// Why no program of `tenant` starts, if its user is unknown.
     pub(crate) fn why_userless(&self, tenant: &str) -> Option<String> {
-        self.state.roll.unsure_users.contains(tenant).then(|| {
+        self.is_user_unknown(tenant).then(|| {
             format!(
                 "{WENT_BACK}, and may have forgotten the user of tenant {tenant}; the operator names one with `fatewire \
                  tenant user {tenant} USER`, or none by leaving out USER"
@@ -201,7 +270,7 @@ impl Rack {
 
     /// Refuses the commands that a held rack does not take. A roll call usually ends in a moment, so its refusal passes.
     pub(crate) fn check_not_held(&self, sender: &Identity, command: &Command) -> CommandResult {
-        match self.why_held().filter(|_| must_wait(sender, command)) {
+        match self.why_held().filter(|_| sender.is_revocable() || !self.is_taken_while_held(command)) {
             Some(why) if self.view().era.seal.is_some() => invalid(why),
             Some(why) => Err(Refusal::Busy(why)),
             None => Ok(()),

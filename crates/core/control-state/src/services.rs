@@ -140,6 +140,9 @@ struct Service {
     /// Whether it can move with its memory, as its class said when it was detached.
     #[cbor(n(2402), default)]
     is_movable: bool,
+    /// The origin of the restore that has started it.
+    #[n(4300)]
+    restore: Option<String>,
 }
 
 impl Service {
@@ -270,18 +273,26 @@ impl Rack {
             peers: Vec::new(),
             unproven: BTreeSet::new(),
             is_movable: mitigation.movable && mitigation.restart,
+            restore: past.restore,
         };
         if service.origin.0 != self.host_of(via.part) || !service.volumes.is_empty() {
             self.check_restorable(&service)?;
         } else if self.user_on(&service, via.part).is_none() {
             return invalid("only root can mount a volume; run this with sudo");
         }
+        let (host, uid) = (&service.origin.0, service.origin.1.uid);
+        let is_new_caller =
+            |id| self.state.services.all[&id].origin.0 != *host || self.state.services.all[&id].origin.1.uid != uid;
+        // A service that an old log holds has neither a claim nor a restore.
+        let is_checked = match replaces {
+            Some(_) => self.has(Feature::WiderDoubts) && namesake.is_some_and(is_new_caller),
+            None => claim.is_some() || service.restore.is_some(),
+        };
+        if is_checked && !service.is_mount() {
+            self.check_own_user_beside(&service.tenant, host, uid, &past.neighbours)?;
+        }
         if let Some(turn) = replaces {
             return self.replace_service(&turn, service);
-        }
-        // A service that is restored, or that an old log holds, has no claim.
-        if claim.is_some() && !service.is_mount() {
-            self.check_own_user(&service.tenant, &service.origin.0, service.origin.1.uid)?;
         }
         let part = match &on {
             Some(on) => self.named_processor(&service, on)?,
@@ -550,8 +561,12 @@ impl Rack {
             self.log_service(&service.tenant, &service.name, &predicate);
         }
         // A service that was given up stays until it is stopped or replaced, so that `status` shows it.
-        if service.restart && ending != Ending::Finished && (streak <= STREAK_MAX || self.follows(RULES_OF_PROTOCOL_2))
-        {
+        let has_failed = matches!(ending, Ending::Failed | Ending::FailedEarly);
+        let has_never_run = ending == Ending::Unstarted || (has_failed && !service.restart && service.task.is_none());
+        if let Some(origin) = service.restore.as_ref().filter(|_| has_never_run) {
+            self.return_to_restore(origin, (service.tenant.clone(), service.name.clone()));
+        }
+        if service.restart && has_failed && (streak <= STREAK_MAX || self.follows(RULES_OF_PROTOCOL_2)) {
             self.state
                 .services
                 .all
@@ -586,16 +601,16 @@ impl Rack {
         if let Some(user) = &user {
             check_name("user", user.trim_start_matches('_'))?;
         }
-        self.state.roll.unsure_users.remove(&tenant);
         let Services { users, unsettled, .. } = &mut self.state.services;
         match user {
             Some(_) if users.len() >= USERS_MAX && !users.contains_key(&tenant) => {
                 return Err(Refusal::Full(format!("{USERS_MAX} tenants have users already; take one away first")));
             }
-            Some(user) => users.insert(tenant, user),
+            Some(user) => users.insert(tenant.clone(), user),
             None => users.remove(&tenant),
         };
         *unsettled = true;
+        self.state.roll.trust_user(tenant);
         Ok(())
     }
 

@@ -92,8 +92,12 @@ pub(crate) struct State {
     /// Where the database in a region may have a journal, and how far that has come. Some of the regions may have gone.
     #[cbor(n(1200), default)]
     pub journals: BTreeMap<RegionId, (String, fatewire_wire::service::Journal)>,
+    /// Only old snapshots hold this. Reading one moves it to `restores`.
     #[n(760)]
     pub last_restore: Option<restore::Record>,
+    /// The records of the unfinished restores and of the last few others, in the order in which they were written.
+    #[cbor(n(4300), default)]
+    pub restores: Vec<restore::Record>,
     /// The nonces of the last cuts that were cancelled, or whose volumes were deleted.
     #[cbor(n(761), default)]
     pub undone_cuts: VecDeque<u64>,
@@ -310,6 +314,7 @@ impl State {
             clearing: BTreeMap::new(),
             cold_start: None,
             last_restore: None,
+            restores: Vec::new(),
             undone_cuts: VecDeque::new(),
             uncompared: BTreeSet::new(),
             distant_past: Vec::new(),

@@ -246,7 +246,7 @@ impl<H: Host> Processor<H> {
         match self.services.past.iter().rfind(|(service, ..)| *service == id) {
             // A recovery of the controller has forgotten that this attempt was made.
             Some(&(_, last, ending)) if row.attempt <= last => {
-                let ending = if ending == Ending::Finished { ending } else { Ending::Failed };
+                let ending = if ending == Ending::FailedEarly { Ending::Failed } else { ending };
                 self.services.over.add(now, (id, row.attempt, ending));
             }
             _ => {
@@ -312,7 +312,8 @@ impl<H: Host> Processor<H> {
                 (Some(_), again) => again.filter(|again| !again || attempt.exited),
             };
             let failure = if now.since(attempt.start_at) < STEADY { Ending::FailedEarly } else { Ending::Failed };
-            if let Some(ending) = verdict.map(|again| if again { failure } else { Ending::Finished })
+            let end = if attempt.task.is_none() || attempt.unstarted { Ending::Unstarted } else { Ending::Finished };
+            if let Some(ending) = verdict.map(|again| if again { failure } else { end })
                 && attempt.withdraw(*id, ending, past)
             {
                 over.add(now, (*id, attempt.row.attempt, ending));

@@ -38,7 +38,7 @@ fn inventory(session: &mut Session, rack: RackId) -> anyhow::Result<Inventory> {
     let Answer::Inventory(Some(inventory)) = session.client.query_majority(rack, Query::Inventory)? else {
         bail!("the controller gave an unexpected answer");
     };
-    Ok(inventory)
+    Ok(*inventory)
 }
 
 /// Stands for the cluster's secret.

@@ -1,7 +1,8 @@
 //! `fatewire restore`.
 //!
-//! Nothing is changed until the whole backup has been checked. The volumes are then filled under working names, and each rack's
-//! get their own in one step. From then until the end the racks keep a record, by which a repeated command leaves those volumes alone.
+//! The racks first get a record of the restore, which keeps `backup` out of its folder and tells a repeated command what is left.
+//! Nothing else is changed until the whole backup has been checked. The volumes are then filled under working names, and each rack's
+//! get their own in one step.
 
 use super::archive::{Archive, Manifest, SavedRack};
 use super::selection::Selection;
@@ -10,6 +11,7 @@ use crate::cli::{Global, complain};
 use crate::operate::Session;
 use crate::tasks::detach::await_first_attempt;
 use anyhow::{Context, anyhow, bail, ensure};
+use fatewire_cluster::ready;
 use fatewire_control_state::inventory::{Inventory, SavedService};
 use fatewire_control_state::query::{Answer, Listing, Query};
 use fatewire_control_state::status::{PartHealth, RegionStatus};
@@ -29,6 +31,9 @@ const STAGED_EARLIER: &str = "backup-";
 
 /// How long a service waits for its volumes to be mounted.
 const MOUNT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long a processor blade may take to report that a service could not start.
+const END_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Put a backup into the running cluster, which may be a new one of another shape
 ///
@@ -62,6 +67,8 @@ struct Restore {
     is_partial: bool,
     /// Whether that leaves out a mount.
     omits_mount: bool,
+    /// The backup's tenants that had no user, by the host and the user that their services ran as.
+    callers: BTreeMap<(String, u32), BTreeSet<String>>,
 }
 
 /// How the start of a service has ended.
@@ -101,42 +108,50 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
     let count_mounts =
         |racks: &[SavedRack]| racks.iter().flat_map(|it| &it.inventory.services).filter(|it| is_mount(it)).count();
-    let mounts = count_mounts(&racks);
+    let (mounts, callers) = (count_mounts(&racks), callers(&racks));
+    racks.iter_mut().for_each(|it| it.inventory.unsure_users = Some(it.inventory.userless()));
     if let Some(only) = &args.only {
         racks.retain_mut(|it| only.narrow(it));
         ensure!(!racks.is_empty(), "the backup has no {}", only.title());
     }
     let (is_partial, omits_mount) = (args.only.is_some(), count_mounts(&racks) < mounts);
+    let services =
+        BTreeMap::from_iter(targets(&racks).into_iter().map(|rack| (rack, saved_in(rack, &racks).map(key).collect())));
     racks.iter_mut().filter(|_| args.no_start).for_each(|it| it.inventory.services.clear());
     let before = session.racks.clone().into_iter().map(|rack| Ok((rack, inventory(&mut session, rack)?)));
     let before: BTreeMap<_, _> = before.collect::<anyhow::Result<_>>()?;
     let origin = origin(id, args.only.as_ref(), &before)?;
     let present = listing(&mut session)?;
-    let mut restore = Restore { session, archive, before, present, origin, is_partial, omits_mount };
+    let mut restore = Restore { session, archive, before, present, origin, is_partial, omits_mount, callers };
 
     restore.check_names(&racks)?;
-    racks.iter_mut().try_for_each(|saved| restore.prepare(saved))?;
+    restore.begin(&racks, services)?;
+    if let Err(error) = racks.iter_mut().try_for_each(|saved| restore.prepare(saved)) {
+        restore.withdraw(&racks);
+        return Err(error);
+    }
     // Another secret has ended the old credentials already.
     if saved_cluster == cluster(&restore.session) {
         restore.revoke(global, &racks)?;
     }
     racks.iter().try_for_each(|saved| restore.put_classes_and_users(saved.rack, &saved.inventory))?;
+    restore.doubt_users(&racks)?;
     restore.put_volumes(&racks)?;
+    restore.supersede(id)?;
     let volumes = racks.iter().flat_map(|saved| saved.inventory.volumes.iter().map(|(it, _)| (saved.rack, &it.name)));
     let skipped: Vec<_> = volumes.filter(|(rack, name)| restore.is_done(*rack, name)).map(|(_, name)| name).collect();
     let is_finished = restore.finish(global, &racks)?;
-    let Restore { mut session, present, .. } = restore;
+    let Restore { mut session, present, origin, .. } = restore;
+    let now = listing(&mut session)?;
+    check_in_place(&racks, &origin, &now)?;
 
     // A volume that was set aside has kept its groups.
     let was_renamed = |now: &RegionStatus| {
         let group = |it: &RegionStatus| it.extents.first().map(|extent| (it.rack, extent.group));
         present.iter().any(|it| group(it).is_some() && group(it) == group(now) && it.name != now.name)
     };
-    let set_aside: Vec<_> = listing(&mut session)?
-        .into_iter()
-        .filter(was_renamed)
-        .map(|it| RegionName { tenant: it.tenant, name: it.name })
-        .collect();
+    let set_aside: Vec<_> =
+        now.into_iter().filter(was_renamed).map(|it| RegionName { tenant: it.tenant, name: it.name }).collect();
     let taken = show_time(unix_seconds);
     let gaps: Vec<_> = racks.iter().flat_map(|it| &it.gaps).collect();
     gaps.iter().flat_map(|it| it.lines()).for_each(|line| complain(&line));
@@ -170,25 +185,72 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 /// The origin of the unfinished restore that takes the same from the backup `id`, or else a new one.
 fn origin(id: u32, only: Option<&Selection>, before: &BTreeMap<RackId, Inventory>) -> anyhow::Result<String> {
     let mark = only.map(Selection::mark);
-    let is_same = |origin: &String| origin.split('.').nth(2) == mark.as_deref();
-    let begun = Vec::from_iter(before.values().filter_map(unfinished).filter(|it| it.starts_with(&origin_of(id))));
-    // A rack has one record, without which a repeat of that restore would replace the volumes that it has put in place.
+    let is_same = |record: &&Record| record.origin.split('.').nth(2) == mark.as_deref();
+    let begun = Vec::from_iter(before.values().flat_map(|rack| unfinished(rack, id)));
+    // The repeat of that restore would replace the volumes that this one puts in place.
     ensure!(
-        only.is_none() || begun.iter().all(is_same),
+        only.is_none() || begun.iter().all(|it| is_same(it) || it.is_filling),
         "another restore of this backup is unfinished; repeat that first, with --no-start to give up its services"
     );
     let end = mark.as_ref().map(|it| format!(".{it}")).unwrap_or_default();
-    Ok(begun
-        .into_iter()
-        .find(is_same)
-        .unwrap_or_else(|| format!("{}{:08x}{end}", origin_of(id), rand::random::<u32>())))
+    let new = || format!("{}{:08x}{end}", origin_of(id), rand::random::<u32>());
+    Ok(begun.into_iter().find(is_same).map_or_else(new, |it| it.origin.clone()))
 }
 
-/// The origin of the volumes of a restore that has left something to do in this rack.
-pub(super) fn unfinished(rack: &Inventory) -> Option<String> {
-    let record = rack.last_restore.as_ref()?;
+/// The restores of the backup `id` that have left something to do in this rack.
+pub(super) fn unfinished(rack: &Inventory, id: u32) -> impl Iterator<Item = &Record> {
     let running: Services = rack.services.iter().map(key).collect();
-    (!record.has_ended || !record.services.is_subset(&running)).then(|| record.origin.clone())
+    let records = rack.restores.iter().filter(move |it| it.origin.starts_with(&origin_of(id)));
+    records.filter(move |it| !it.has_ended || !it.services.is_subset(&running))
+}
+
+/// The backup's services that go into `rack`.
+fn saved_in(rack: RackId, racks: &[SavedRack]) -> impl Iterator<Item = &SavedService> {
+    racks.iter().filter(move |it| it.rack == rack).flat_map(|it| &it.inventory.services)
+}
+
+/// See [`Restore::callers`].
+fn callers(racks: &[SavedRack]) -> BTreeMap<(String, u32), BTreeSet<String>> {
+    let mut callers = BTreeMap::<_, BTreeSet<_>>::new();
+    for SavedRack { inventory, .. } in racks {
+        let ran_as_caller = |it: &&SavedService| !it.launch.follows_tenant || !inventory.users.contains_key(&it.tenant);
+        for SavedService { tenant, origin: (host, caller), .. } in inventory.services.iter().filter(ran_as_caller) {
+            callers.entry((host.clone(), caller.uid)).or_default().insert(tenant.clone());
+        }
+    }
+    callers
+}
+
+/// Keeps the `saved` users from joining tenants that the operator has kept apart. A tenant whose user is another's by now keeps
+/// its `present` one.
+fn fit_users(saved: &mut BTreeMap<String, String>, present: &BTreeMap<String, String>) -> anyhow::Result<()> {
+    loop {
+        let stays = |(other, _): &(&String, &String)| !saved.contains_key(*other);
+        let clash =
+            saved.iter().filter(|(tenant, user)| *user != "root" && present.get(*tenant) != Some(user)).find_map(
+                |(tenant, user)| Some((tenant.clone(), present.iter().filter(stays).find(|(_, its)| *its == user)?)),
+            );
+        let Some((tenant, (other, user))) = clash else { return Ok(()) };
+        ensure!(
+            present.contains_key(&tenant),
+            "the backup gives tenant {tenant} the user {user}, which tenant {other} has here, and each could read the other's \
+             credentials; name one with `fatewire tenant user {tenant} USER`"
+        );
+        saved.remove(&tenant);
+    }
+}
+
+/// Fails if another restore has replaced one of the volumes that this one, of this `origin`, has put in place.
+fn check_in_place(racks: &[SavedRack], origin: &str, now: &[RegionStatus]) -> anyhow::Result<()> {
+    let is_others = |it: &&RegionStatus| it.origin.as_deref().is_some_and(|it| it != origin && super::is_restore(it));
+    let others: BTreeSet<_> = now.iter().filter(is_others).map(|it| (it.rack, &it.tenant, &it.name)).collect();
+    for SavedRack { rack, inventory, .. } in racks {
+        for (NewRegion { name, .. }, _) in &inventory.volumes {
+            let is_replaced = others.contains(&(*rack, &name.tenant, &name.name));
+            ensure!(!is_replaced, "another restore has replaced {} meanwhile; see `fatewire volume list`", title(name));
+        }
+    }
+    Ok(())
 }
 
 /// The racks that the backup's go into.
@@ -213,6 +275,53 @@ impl Restore {
 
     fn is_done(&self, rack: RackId, volume: &RegionName) -> bool {
         self.namesake(rack, volume).is_some_and(|it| it.origin.as_ref() == Some(&self.origin))
+    }
+
+    /// The record that an earlier command of this restore has left in `rack`.
+    fn record(&self, rack: RackId) -> Option<&Record> {
+        self.before[&rack].restores.iter().find(|it| it.origin == self.origin)
+    }
+
+    fn write(&mut self, rack: RackId, record: Record) -> anyhow::Result<()> {
+        self.session.commit(rack, Command::PutBack { volumes: Vec::new(), record })
+    }
+
+    /// Records that the racks are about to get volumes and these `services`, unless only the services of a repeat are left.
+    fn begin(&mut self, racks: &[SavedRack], services: BTreeMap<RackId, Services>) -> anyhow::Result<()> {
+        for (rack, services) in services {
+            let mut volumes = racks.iter().filter(|it| it.rack == rack).flat_map(|it| &it.inventory.volumes);
+            if self.record(rack).is_none() || volumes.any(|(it, _)| !self.is_done(rack, &it.name)) {
+                self.write(rack, Record { origin: self.origin.clone(), services, has_ended: false, is_filling: true })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes back what [`Self::begin`] has recorded, so that `backup` can mend a damaged backup.
+    fn withdraw(&mut self, racks: &[SavedRack]) {
+        for rack in targets(racks) {
+            let record = self.record(rack).cloned().unwrap_or_else(|| Record::finished(self.origin.clone()));
+            // A record that stays only keeps the backup safe.
+            let _ = self.write(rack, record);
+        }
+    }
+
+    /// A restore of the whole backup `id` takes the place of the unfinished ones of its parts.
+    fn supersede(&mut self, id: u32) -> anyhow::Result<()> {
+        let all = self.before.iter().flat_map(|(rack, it)| unfinished(it, id).map(|it| (*rack, it.origin.clone())));
+        let others = Vec::from_iter(all.filter(|(_, origin)| !self.is_partial && *origin != self.origin));
+        others.into_iter().try_for_each(|(rack, origin)| self.write(rack, Record::finished(origin)))
+    }
+
+    /// Keeps the services of the tenants whose user the backup does not know from running as their callers.
+    fn doubt_users(&mut self, racks: &[SavedRack]) -> anyhow::Result<()> {
+        let tenants: BTreeSet<_> = racks.iter().flat_map(|it| it.inventory.userless()).collect();
+        // Before a repeat, the operator may have said that a tenant has no user.
+        let is_first = targets(racks).into_iter().all(|rack| self.record(rack).is_none_or(|it| it.is_filling));
+        for rack in self.session.racks.clone().into_iter().filter(|_| is_first && !tenants.is_empty()) {
+            self.session.commit(rack, Command::DoubtUsers(tenants.clone()))?;
+        }
+        Ok(())
     }
 
     fn check_names(&self, racks: &[SavedRack]) -> anyhow::Result<()> {
@@ -254,6 +363,7 @@ impl Restore {
             };
             keyring.reseal(tenant, launch).ok().with_context(failure)?;
         }
+        fit_users(&mut inventory.users, &self.before[rack].users)?;
         let Answer::Rules(rules) = self.session.client.query_majority(*rack, Query::Rules)? else {
             bail!("the controller gave an unexpected answer");
         };
@@ -310,6 +420,8 @@ impl Restore {
             saved.spec.classes.extend(own.spec.classes);
             saved.spec.default = own.spec.default;
         }
+        fit_users(&mut saved.users, &own.users)?;
+        saved.users.retain(|tenant, _| !own.unsure_users.iter().any(|unsure| unsure.contains(tenant)));
         saved.users.extend(own.users);
         saved.quotas.extend(own.quotas);
         self.put_quotas(rack, &saved)?;
@@ -319,10 +431,8 @@ impl Restore {
     /// The backup's services that `rack` lacked, except those that an unfinished command has started and that have ended since.
     fn missing<'a>(&self, rack: RackId, racks: &'a [SavedRack]) -> Vec<&'a SavedService> {
         let running: Services = self.before[&rack].services.iter().map(key).collect();
-        let saved = racks.iter().filter(|it| it.rack == rack).flat_map(|it| &it.inventory.services);
-        let record = self.before[&rack].last_restore.as_ref().filter(|it| it.origin == self.origin);
-        let is_left = |service| record.is_none_or(|it| it.services.contains(&service));
-        saved.filter(|it| !running.contains(&key(it)) && is_left(key(it))).collect()
+        let is_left = |service| self.record(rack).is_none_or(|it| it.services.contains(&service));
+        saved_in(rack, racks).filter(|it| !running.contains(&key(it)) && is_left(key(it))).collect()
     }
 
     /// Fills every volume that is not done, and only then puts any in place. What is left under a working name is deleted.
@@ -392,7 +502,7 @@ impl Restore {
         services: Services,
         has_ended: bool,
     ) -> anyhow::Result<()> {
-        let record = Record { origin: self.origin.clone(), services, has_ended };
+        let record = Record { origin: self.origin.clone(), services, has_ended, is_filling: false };
         self.session.commit(rack, Command::PutBack { volumes, record })
     }
 
@@ -467,7 +577,8 @@ impl Restore {
         let Some(via) = via.map(|it| it.name) else {
             return Ok(Start::Refused(anyhow!("this host has no processor blade that takes tasks")));
         };
-        let past = Past { host: is_known.then_some(host), volumes };
+        let neighbours = self.callers.get(&(host.clone(), caller.uid)).cloned().unwrap_or_default();
+        let past = Past { host: is_known.then_some(host), volumes, restore: Some(self.origin.clone()), neighbours };
         let class = match &launch.workload {
             Workload::Run(membership, _) | Workload::Mount(membership, _) => membership.class.clone(),
             Workload::OldCommandLine(_) => None,
@@ -489,7 +600,13 @@ impl Restore {
         };
         Ok(match await_first_attempt(&global, placed) {
             Ok(Ok(_)) => Start::Done,
-            Ok(Err(status)) => Start::Refused(anyhow!("it exited with {status}")),
+            Ok(Err(status)) => {
+                // Once the rack has heard of it too, the service is back in the record.
+                let is_placed = |now: Inventory| now.services.iter().any(|it| key(it) == key(saved));
+                let look = || anyhow::Ok(is_placed(inventory(&mut self.session, rack)?).then(String::new));
+                ready::wait(END_TIMEOUT, look)?;
+                Start::Refused(anyhow!("it exited with {status}"))
+            }
             Err(why) => Start::Doubtful(why),
         })
     }

@@ -38,6 +38,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         .collect::<anyhow::Result<Vec<_>>>()?;
     check_outside(&session, &args.folder)?;
     let archive = Archive::create(&args.folder)?;
+    // A restore may have begun and been interrupted before the folder was locked.
+    for saved in &mut racks {
+        saved.inventory.restores = inventory(&mut session, saved.rack)?.restores;
+    }
     let cluster = cluster(&session);
     let earlier = archive.manifest().context(
         "the folder's backup stays as it is, since it cannot be read; try again, name a new folder, or delete its manifest to give it up",
@@ -53,6 +57,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let prefix = format!("{}.", hex::encode(&hash(archive.path.as_os_str().as_encoded_bytes())[..4]));
     let mut written = 0;
     for saved in &mut racks {
+        saved.inventory.restores.clear();
         clear(&mut session, saved.rack, |name| name.starts_with(&prefix))?;
         written += volumes::save(&mut session, &archive, saved, earlier.as_ref())?;
     }
@@ -100,14 +105,17 @@ fn check_replaceable(
     racks: &[SavedRack],
 ) -> anyhow::Result<()> {
     ensure!(earlier.cluster == cluster(session), "{path:?} has another cluster's backup; name a new or empty folder");
+    for SavedRack { inventory: now, .. } in racks {
+        ensure!(
+            unfinished(now, earlier.id).next().is_none(),
+            "{path:?} has a backup whose restore is unfinished; repeat that first, name a new or empty folder, or delete its \
+             manifest to give it up"
+        );
+    }
     for SavedRack { rack, inventory: old, .. } in &earlier.racks {
         let Some(SavedRack { inventory: now, .. }) = racks.iter().find(|it| it.rack == *rack) else {
             bail!("{path:?} has a backup of rack {rack}, which this one would erase; name a new or empty folder");
         };
-        ensure!(
-            unfinished(now).is_none_or(|origin| !origin.starts_with(&origin_of(earlier.id))),
-            "{path:?} has a backup whose restore is unfinished; repeat that first, or name a new or empty folder"
-        );
         let follows_on = match now.follows_on(old) {
             None if has_begun_since(session, *rack, earlier.unix_seconds)? => Some(false),
             known => known,

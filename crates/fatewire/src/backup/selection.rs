@@ -3,6 +3,7 @@
 use super::archive::{SavedRack, hash};
 use fatewire_spec::check_name;
 use fatewire_wire::command::RegionName;
+use fatewire_wire::pass::generation_in;
 
 #[derive(Clone)]
 pub struct Selection {
@@ -40,9 +41,13 @@ impl Selection {
         inventory.services.retain(|it| is_taken_whole(&it.tenant));
         inventory.quotas.retain(|tenant, _| is_taken_whole(tenant));
         inventory.users.retain(|tenant, _| is_taken_whole(tenant));
-        inventory.generations.retain(|tenant, _| is_taken_whole(tenant));
+        inventory.unsure_users.iter_mut().for_each(|tenants| tenants.retain(is_taken_whole));
         gaps.retain(|it| it.tenant == self.tenant);
         let counts = [inventory.volumes.len(), inventory.services.len(), inventory.quotas.len(), inventory.users.len()];
-        counts.iter().any(|count| *count > 0) || !inventory.generations.is_empty()
+        let is_revoked = inventory.generations.keys().any(is_taken_whole);
+        // The revocation of every tenant's credentials becomes one of this tenant's.
+        let generation = generation_in(&inventory.generations, &self.tenant);
+        inventory.generations = (generation > 0).then(|| (self.tenant.clone(), generation)).into_iter().collect();
+        counts.iter().any(|count| *count > 0) || is_revoked
     }
 }

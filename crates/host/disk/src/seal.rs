@@ -32,12 +32,15 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl<M: Medium> Seal<M> {
     /// Reads the seal. It is one block, so its file cannot tell a bad block from a failing disk, and either counts as empty.
-    pub fn open(medium: M) -> Self {
+    /// Also returns whether it could be read.
+    pub fn open(medium: M) -> (Self, bool) {
         let read = read_twinned(&medium, 0).inspect_err(|error| tracing::warn!("cannot read the seal: {error}"));
         // A block without a stamp has zeros in its place, which read as no bytes.
-        let (durable, stamp): (u64, Vec<u8>) = read.ok().flatten().unwrap_or_default();
-        let stamp = stored::decode(&stamp).ok().flatten();
-        Self { medium, written: Mutex::new(Contents { durable, stamp }), stamp: Mutex::new(stamp) }
+        let read: Option<(u64, Vec<u8>)> = read.ok().flatten();
+        let durable = read.as_ref().map_or(0, |(durable, _)| *durable);
+        let stamp = read.and_then(|(_, stamp)| if stamp.is_empty() { Some(None) } else { stored::decode(&stamp).ok() });
+        let (is_readable, stamp) = (stamp.is_some(), stamp.flatten());
+        (Self { medium, written: Mutex::new(Contents { durable, stamp }), stamp: Mutex::new(stamp) }, is_readable)
     }
 
     pub fn durable(&self) -> u64 {

@@ -136,8 +136,11 @@ impl<M: Medium> DiskStore<M> {
     /// Opens the store on any [`Medium`], such as a fake one. `medium` stands for the file `pages`, and `seal` for the
     /// file that records how much of the journal is durable. Error messages refer to the store as `name`.
     pub fn on(name: String, medium: M, seal: M, limits: Limits) -> Result<Self, StoreError> {
-        let seal = Seal::open(seal);
+        let (seal, is_readable) = Seal::open(seal);
         let (anchor, index) = recover(&medium, seal.durable(), &limits).map_err(|error| describe(&name, &error))?;
+        if !is_readable && !index.directory.positions.is_empty() {
+            seal.set_stamp(Stamp::LOST);
+        }
         seal.write(Some(anchor.start)).map_err(|error| describe(&name, &error.into()))?;
         let groups = index.directory.positions.keys().copied().collect();
         let mut journal = Journal::default();

@@ -65,6 +65,17 @@ pub struct Stamp {
     pub home: Option<u64>,
 }
 
+impl Stamp {
+    /// Stands in for the stamp of a store that has been in use, and cannot read its own. It may have known anything.
+    pub const LOST: Self = Self {
+        origin: u64::MAX,
+        era: EraId(u64::MAX),
+        progress: Progress { version: Version(0), last_id: 0 },
+        generation: 0,
+        home: None,
+    };
+}
+
 impl Cause {
     /// Why a task fails that a log may have forgotten something about.
     pub fn gone_back() -> Self {

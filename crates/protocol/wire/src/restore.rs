@@ -32,11 +32,11 @@ pub struct Staged {
     pub is_read_only: bool,
 }
 
-/// How far the last restore that has put volumes in place has come.
+/// How far a restore has come. It is written before the restore changes anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub struct Record {
-    /// The origin of those volumes.
+    /// The origin of its volumes, by which a repeated command finds this.
     #[n(0)]
     pub origin: String,
     /// The tenants and names of the services that it has to start. Whoever detaches or stops one has taken it over, so it
@@ -46,6 +46,21 @@ pub struct Record {
     /// Whether the command has ended, and only those services are left.
     #[n(2)]
     pub has_ended: bool,
+    /// Whether it has volumes to put in place. Until then no service leaves its set, since they are stopped to make way.
+    #[cbor(n(4300), default)]
+    pub is_filling: bool,
+}
+
+impl Record {
+    /// The record of a restore that has nothing left to do.
+    pub fn finished(origin: String) -> Self {
+        Self { origin, services: BTreeSet::new(), has_ended: true, is_filling: false }
+    }
+
+    /// Whether the restore has nothing left to do.
+    pub fn is_finished(&self) -> bool {
+        self.has_ended && self.services.is_empty()
+    }
 }
 
 /// What a restored service keeps from its earlier life.
@@ -58,4 +73,10 @@ pub struct Past {
     /// Its tenant's volumes whose mounts it has used.
     #[n(1)]
     pub volumes: Vec<String>,
+    /// The origin in the [`Record`] of its restore. Old logs lack this.
+    #[n(4300)]
+    pub restore: Option<String>,
+    /// The other tenants whose services ran as the same user in the backup.
+    #[cbor(n(4301), default)]
+    pub neighbours: BTreeSet<String>,
 }

@@ -574,8 +574,7 @@ pub enum AttemptNews {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub enum Ending {
-    /// The attempt ended cleanly with any exit status, or it was the first attempt and could not start. The service
-    /// does not run again.
+    /// The attempt ended cleanly with any exit status. The service does not run again.
     #[n(0)]
     Finished,
     /// The attempt's task failed, or its processor blade went away.
@@ -585,6 +584,9 @@ pub enum Ending {
     /// longer.
     #[n(2)]
     FailedEarly,
+    /// It was the first attempt, and could not start. The service does not run again.
+    #[n(4300)]
+    Unstarted,
 }
 
 /// A piece of the output that a service has printed on one host.

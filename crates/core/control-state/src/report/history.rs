@@ -258,8 +258,12 @@ impl Rack {
     }
 
     pub(crate) fn log_service(&mut self, tenant: &str, name: &str, predicate: &str) {
-        let note = self.state.history.note(EventKind::Changed, format!("detached task {name} {predicate}"));
-        note.tenant = Some(tenant.to_owned());
+        self.log_tenant(tenant, format!("detached task {name} {predicate}"));
+    }
+
+    /// Logs a change that no other tenant may see.
+    pub(crate) fn log_tenant(&mut self, tenant: &str, text: String) {
+        self.state.history.note(EventKind::Changed, text).tenant = Some(tenant.to_owned());
     }
 
     fn blank_event(&self, event: EventKind, seq: u64, unix_ns: u64) -> Event {

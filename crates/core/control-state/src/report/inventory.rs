@@ -4,14 +4,14 @@ use crate::Rack;
 use crate::state::{RegionKind, bytes};
 use fatewire_wire::Identity;
 use fatewire_wire::class::Spec;
-use fatewire_wire::command::{NewRegion, Quota, RegionName};
+use fatewire_wire::command::{DEFAULT_TENANT, NewRegion, Quota, RegionName};
 use fatewire_wire::era::{Era, Progress};
-use fatewire_wire::pass::Generation;
+use fatewire_wire::pass::{EVERY_TENANT, Generation};
 use fatewire_wire::restore::Record;
 use fatewire_wire::service::{Account, Launch};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A rack's policy, services and volumes at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -38,9 +38,15 @@ pub struct Inventory {
     /// How far the rack's log had come. Early backups lack this.
     #[n(761)]
     pub log: Option<(Era, Progress)>,
-    /// How far the last restore has come.
+    /// Only earlier backups hold this, and nothing reads it. Without a place for it they would be refused.
     #[n(762)]
     pub last_restore: Option<Record>,
+    /// How far the unfinished restores and the last few others have come.
+    #[cbor(n(4300), default)]
+    pub restores: Vec<Record>,
+    /// The tenants whose user a seal may have taken away. Earlier backups lack this.
+    #[n(4301)]
+    pub unsure_users: Option<BTreeSet<String>>,
 }
 
 /// All that it takes to start a service in another cluster.
@@ -65,6 +71,17 @@ pub struct SavedService {
 }
 
 impl Inventory {
+    /// The tenants whose services must not start until the operator has named their users. An earlier backup shows only that a
+    /// loss had been accepted.
+    pub fn userless(&self) -> BTreeSet<String> {
+        self.unsure_users.clone().unwrap_or_else(|| {
+            let owners =
+                self.volumes.iter().map(|(it, _)| &it.name.tenant).chain(self.services.iter().map(|it| &it.tenant));
+            let was_sealed = self.generations.contains_key(EVERY_TENANT);
+            owners.filter(|it| was_sealed && *it != DEFAULT_TENANT && !self.users.contains_key(*it)).cloned().collect()
+        })
+    }
+
     /// Whether the log of this inventory has all that the log of `earlier` had, if both say how far they had come.
     pub fn follows_on(&self, earlier: &Self) -> Option<bool> {
         let ((era, progress), (old, reached)) = (self.log.as_ref()?, earlier.log.as_ref()?);
@@ -74,7 +91,7 @@ impl Inventory {
 
 impl Rack {
     /// Only the operator gets one.
-    pub(crate) fn inventory(&self, asker: &Identity) -> Option<Inventory> {
+    pub(crate) fn inventory(&self, asker: &Identity) -> Option<Box<Inventory>> {
         let volumes =
             self.state.regions.iter().filter(|(_, info)| info.kind == RegionKind::Volume).map(|(id, info)| {
                 let name = RegionName { tenant: info.tenant.clone(), name: info.name.clone() };
@@ -85,7 +102,9 @@ impl Rack {
                 )
             });
         let view = self.view();
-        (*asker == Identity::Operator).then(|| Inventory {
+        let owners = self.state.regions.values().map(|it| &it.tenant).chain(self.state.services.tenants());
+        let tenants = owners.chain(self.state.quotas.keys()).chain(&self.state.roll.unsure_users);
+        let inventory = || Inventory {
             spec: self.state.spec.clone(),
             quotas: self.state.quotas.clone(),
             users: self.state.services.users.clone(),
@@ -93,7 +112,10 @@ impl Rack {
             volumes: volumes.collect(),
             generations: view.generations.clone(),
             log: Some((self.whole_past(), view.stamp().progress)),
-            last_restore: self.state.last_restore.clone(),
-        })
+            last_restore: None,
+            restores: self.state.restores.clone(),
+            unsure_users: Some(tenants.filter(|it| self.is_user_unknown(it)).cloned().collect()),
+        };
+        (*asker == Identity::Operator).then(|| Box::new(inventory()))
     }
 }

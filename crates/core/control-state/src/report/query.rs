@@ -101,7 +101,7 @@ pub enum Answer {
     /// To [`Query::Revocations`].
     Revocations(std::collections::BTreeMap<String, fatewire_wire::pass::Generation>),
     Describe(Description),
-    Inventory(Option<crate::inventory::Inventory>),
+    Inventory(Option<Box<crate::inventory::Inventory>>),
     Services(Vec<ServiceStatus>),
     SharedUser(Option<fatewire_wire::command::Refusal>),
     Trials(Result<Vec<processor::Trial>, command::Refusal>),

@@ -8,6 +8,7 @@ use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::service::{Folder, Program, User, Workload};
 use fatewire_wire::view::{PartKind, PartState};
 use fatewire_wire::{PartId, RegionId, TaskId};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(super) const ROOT: &str = "root";
@@ -75,7 +76,7 @@ impl Rack {
 
     /// A tenant's user applies on every host. Without one, the caller's does, which is valid only on the caller's host.
     fn user_at(&self, service: &Service, host: &str) -> Option<User> {
-        if self.state.roll.unsure_users.contains(&service.tenant) && !service.is_mount() {
+        if self.is_user_unknown(&service.tenant) && !service.is_mount() {
             return None;
         }
         let (home, caller) = &service.origin;
@@ -94,12 +95,24 @@ impl Rack {
     /// Refuses a new program of `tenant` that would run as its caller, if one of another tenant does too. Processes of one
     /// user can read each other's credentials.
     pub(crate) fn check_own_user(&self, tenant: &str, host: &str, uid: u32) -> CommandResult {
+        self.check_own_user_beside(tenant, host, uid, &BTreeSet::new())
+    }
+
+    /// Works like [`Self::check_own_user`], but overlooks the `neighbours` that had that user too in the tenant's backup.
+    pub(super) fn check_own_user_beside(
+        &self,
+        tenant: &str,
+        host: &str,
+        uid: u32,
+        neighbours: &BTreeSet<String>,
+    ) -> CommandResult {
         let runs_as_caller = |it: &Service| {
             (it.origin.0.as_str(), it.origin.1.uid) == (host, uid)
                 && !it.is_mount()
                 && matches!(self.user_at(it, host), Some(User::Caller(_)))
         };
-        let mut others = self.state.services.all.values().filter(|it| it.tenant != tenant);
+        let mut others =
+            self.state.services.all.values().filter(|it| it.tenant != tenant && !neighbours.contains(&it.tenant));
         if !self.replaces_caller(tenant, uid) && others.any(|it| runs_as_caller(it) && !self.is_over(it)) {
             return invalid(format!(
                 "another tenant's detached tasks run as user {uid} on host {host}, and each could read the other's \
@@ -170,6 +183,32 @@ impl Rack {
     pub(super) fn missing_mount(&self, service: &Service, part: PartId) -> Option<RegionId> {
         let is_near = |volume| self.mount_of(volume).is_some_and(|(_, other)| self.share_a_host(part, other));
         service.volumes.iter().copied().find(|volume| self.state.regions.contains_key(volume) && !is_near(*volume))
+    }
+
+    /// Has each program start only beside its tenant's mounts on its host, since the log may have forgotten that it used them.
+    pub(crate) fn doubt_use_of_mounts(&mut self) {
+        let host = |service: &Service| {
+            let row = service.task.and_then(|task| self.view().tasks.get(&task));
+            row.and_then(|it| self.state.parts.get(&it.processor)).map_or(self.home(service), |it| &it.host).to_owned()
+        };
+        let running = self.state.tasks.iter().filter(|(_, it)| it.mounted).filter_map(|(id, it)| {
+            Some(((it.tenant.clone(), self.host_of(self.view().tasks[id].processor).to_owned()), self.volume_of(*id)?))
+        });
+        let all = &self.state.services.all;
+        let stored = all.values().filter_map(|it| {
+            let Workload::Mount(_, mount) = &it.launch.workload else { return None };
+            Some(((it.tenant.clone(), host(it)), self.index.region_names.get(&it.tenant, &mount.volume)?))
+        });
+        let mounts: BTreeSet<_> = running.chain(stored).collect();
+        let programs = all.iter().filter(|(_, it)| !it.is_mount());
+        for (id, place) in Vec::from_iter(programs.map(|(id, it)| (*id, (it.tenant.clone(), host(it))))) {
+            let service = self.state.services.all.get_mut(&id).expect("it was just listed");
+            for (_, volume) in mounts.iter().filter(|(its, _)| *its == place) {
+                if service.volumes.insert(*volume) {
+                    service.unproven.insert(*volume);
+                }
+            }
+        }
     }
 
     fn mounts_on(&self, host: &str) -> impl Iterator<Item = &Service> {

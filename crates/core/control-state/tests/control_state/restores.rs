@@ -5,7 +5,7 @@ use fatewire_control_state::Rack;
 use fatewire_control_state::inventory::Inventory;
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_wire::command::*;
-use fatewire_wire::restore::{BACKUP_TENANT, Record, Staged, staged_in};
+use fatewire_wire::restore::{BACKUP_TENANT, Past, Record, Staged, staged_in};
 use fatewire_wire::service::{Account, Ending, NewService};
 use fatewire_wire::*;
 
@@ -25,7 +25,7 @@ fn stage(rig: &mut Rig, name: &str) -> Staged {
 
 fn inventory(rack: &Rack) -> Inventory {
     let Answer::Inventory(Some(it)) = rack.query(&Identity::Operator, Query::Inventory) else { panic!() };
-    it
+    *it
 }
 
 fn cold_start(rig: &mut Rig, era: u64) {
@@ -40,7 +40,7 @@ fn all_volumes_are_put_in_place_or_none() {
     volume(&mut rig, named("a"));
     volume(&mut rig, named("b"));
     let volumes = ["a", "a@replaced-1", "b"].map(|name| stage(&mut rig, name)).to_vec();
-    let record = Record { origin: "backup".into(), services: Default::default(), has_ended: true };
+    let record = Record::finished("backup".into());
     let put_back = |volumes| Command::PutBack { volumes, record: record.clone() };
     let user = rig.add(task("user", "mirrored", &["b"]));
     rig.refused(put_back(volumes.clone()), "is mapped");
@@ -90,7 +90,7 @@ fn a_log_follows_on_from_a_backup_unless_it_has_gone_back() {
 fn a_restore_starts_a_job_once_even_if_its_repeat_has_read_an_older_record() {
     let mut rig = Rig::new();
     let services = [(DEFAULT_TENANT.to_owned(), "job".to_owned())].into();
-    let record = Record { origin: "backup".into(), services, has_ended: false };
+    let record = Record { origin: "backup".into(), services, has_ended: false, is_filling: false };
     let put_back = Command::PutBack { volumes: Vec::new(), record };
     let start = Command::RestoreService {
         via: "p0".into(),
@@ -103,4 +103,55 @@ fn a_restore_starts_a_job_once_even_if_its_repeat_has_read_an_older_record() {
     rig.ok(Command::EndAttempts(vec![(placed.service, 0, Ending::Finished)]));
     rig.ok(put_back);
     assert!(matches!(rig.send(start), Err(Refusal::Stale(_))));
+}
+
+fn write_record(rig: &mut Rig, origin: &str, service: &str, is_filling: bool) {
+    let services = [(DEFAULT_TENANT.to_owned(), service.to_owned())].into();
+    let record = Record { origin: origin.into(), services, has_ended: false, is_filling };
+    rig.ok(Command::PutBack { volumes: Vec::new(), record });
+}
+
+fn start(origin: &str, name: &str) -> Command {
+    Command::RestoreService {
+        via: "p0".into(),
+        caller: Account { uid: 1000, gid: 1000, groups: Vec::new() },
+        service: Box::new(NewService { name: Some(name.into()), tenant: DEFAULT_TENANT.into(), ..Default::default() }),
+        past: Past { restore: Some(origin.into()), ..Past::default() },
+    }
+}
+
+#[test]
+fn a_service_that_has_never_run_returns_to_the_record_of_its_own_restore() {
+    for (ending, is_tried_again) in [(Ending::Unstarted, true), (Ending::Failed, true), (Ending::Finished, false)] {
+        let mut rig = Rig::new();
+        write_record(&mut rig, "monday", "job", false);
+        write_record(&mut rig, "tuesday", "other", false);
+        let Reply::Placed(placed) = rig.ok(start("monday", "job")) else { panic!("it was not placed") };
+        rig.ok(Command::EndAttempts(vec![(placed.service, 0, ending)]));
+        assert!(matches!(rig.send(start("tuesday", "job")), Err(Refusal::Stale(_))));
+        rig.refused(start("sunday", "job"), "no record");
+        assert_eq!(rig.send(start("monday", "job")).is_ok(), is_tried_again, "{ending:?}");
+    }
+}
+
+#[test]
+fn a_service_that_is_stopped_to_make_way_for_volumes_stays_in_the_record() {
+    let mut rig = Rig::new();
+    write_record(&mut rig, "sunday", "web", false);
+    rig.ok(start("sunday", "web"));
+    write_record(&mut rig, "monday", "web", true);
+    rig.ok(Command::RemoveService { tenant: DEFAULT_TENANT.into(), name: "web".into() });
+    write_record(&mut rig, "monday", "web", false);
+    rig.ok(start("monday", "web"));
+}
+
+#[test]
+fn only_finished_records_are_forgotten() {
+    let mut rig = Rig::new();
+    write_record(&mut rig, "first", "web", true);
+    for nth in 0..300 {
+        rig.ok(Command::PutBack { volumes: Vec::new(), record: Record::finished(nth.to_string()) });
+    }
+    let origins = Vec::from_iter(inventory(&rig.rack).restores.into_iter().map(|it| it.origin));
+    assert_eq!((origins.len(), &*origins[0], &*origins[1]), (257, "first", "44"));
 }

@@ -185,3 +185,18 @@ fn a_choice_among_several_extents_needs_mix_after_a_loss() {
         rig.ok(choose(is_lost));
     }
 }
+
+#[test]
+fn a_blade_that_has_lost_its_stamp_holds_the_rack_until_the_operator_says_whether_the_log_went_back() {
+    for (decision, is_revoked) in [(PROCEED, false), (ACCEPT, true)] {
+        let mut rig = running();
+        let stamp = forget(&mut rig, []);
+        answer(&mut rig, "d0", Stamp::LOST);
+        call_roll(&mut rig, stamp);
+        rig.refused(rig.adding(task("t", "mirrored", &[])), "`seal` of d0");
+        rig.ok(decision);
+        answer(&mut rig, "d0", Stamp::LOST);
+        rig.add(task("t", "mirrored", &[]));
+        assert_eq!(rig.rack.view().generation("ann") > 0, is_revoked);
+    }
+}

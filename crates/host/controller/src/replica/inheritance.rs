@@ -30,7 +30,9 @@ impl Replica {
             return others.values().try_for_each(|other| other.has_parts().map(drop));
         };
         self.catch_up(source, Instant::now() + self.config.timing.command_deadline()).await?;
-        let policy = source.read(Rack::policy).await?;
+        // A part that has yet to answer the roll call may show that the policy is out of date.
+        let policy = source.read(|rack| rack.view().era.absent.is_empty().then(|| rack.policy())).await?;
+        let policy = policy.ok_or("one of those waits for a part after a cold start")?;
         if policy == group.read(Rack::policy).await? {
             return Ok(());
         }
