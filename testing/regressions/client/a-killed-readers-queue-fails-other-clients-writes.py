@@ -1,17 +1,7 @@
-"""A reader with a deep queue is killed. Another client's write to the same export then waits for 30 s and gets EIO, though the rack is well.
+"""A reader with a deep queue is killed. Another client's write to the same export must not wait for that queue, and fail.
 
-Promise (docs/nbd.md, "Failures"): EIO comes when a page has had no answer for 30 seconds, or the region or the task has failed. A connection
-may have 1,024 commands in progress. Writes wait for a closed connection "so old writes cannot land on newer ones", and this one has none.
-
-The tenant has a `--bandwidth` quota of 200 MB/s, so that the result does not depend on the machine's speed. While the reader lives, the
-writer is served at once.
-
-Cause (read, and borne out by the control): crates/access/nbd/src/connection.rs:96 refuses only the writes of an abandoned connection.
-Its queued reads are all carried out, though no reply can be sent, and line 102 bars every other connection until they are.
-
-CONTROL=1 leaves the reader alive."""
+The tenant has a `--bandwidth` quota, so that the result does not depend on the machine's speed. CONTROL=1 leaves the reader alive."""
 # id: client-7 at 27a980e6
-# expected to fail: A reader with a deep queue is killed. Another client's write waits 30 s and gets `EIO`.
 
 import sys
 import time

@@ -1,17 +1,7 @@
-"""When several hundred clients connect to an export over TCP at once, some of them wait for ever for its greeting.
-
-Promise (docs/nbd.md): "An export takes 1,024 connections". Nothing waits without saying why (docs/promises.md, promise 10).
-
-`fio --ioengine=nbd --numjobs=500` hangs in this way, as would clients that all reconnect after a restart. Here 800 sockets connect, as any
-NBD client does, and wait for the server to speak first.
-
-Cause (read, and borne out by the kernel's `ListenOverflows` and by each hung socket having no peer): crates/fatewire/src/export.rs:74 uses
-`TcpListener::bind`, whose backlog is 128, and the thread that accepts also starts a worker for each of the first 64 connections. Beyond
-the backlog the kernel answers with a SYN cookie, and then drops the client's ACK. The client is connected, and the export knows nothing of it.
+"""800 clients connect to an export over TCP at once, as `fio --ioengine=nbd --numjobs=500` does. Each must get its greeting or an error.
 
 CONTROL=1 makes the same connections one after another."""
 # id: client-3 at 27a980e6
-# expected to fail: Clients that connect together over TCP hang with no greeting and no error.
 
 import resource
 import select

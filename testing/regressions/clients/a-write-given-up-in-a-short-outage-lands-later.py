@@ -1,6 +1,3 @@
-# expected to fail: If an NBD client gives up a write within 3 s of a network outage's start and connects to the same export again, that write can land on a newer one. Give such a client a new export with `--exclusive`.
-# loss: An acknowledged write is replaced by an older one that its client had given up.
-# race: A host that is slow enough makes the outage last 3 s, and the export then notices it.
 """The network drops one connection's packets for a moment. The client gives up a write, connects to the same export again, and writes
 newer data. Its kernel then delivers the old write, and the hang-up only after that. CONTROL=1 has no old write."""
 

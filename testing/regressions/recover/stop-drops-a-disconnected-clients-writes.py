@@ -1,19 +1,9 @@
-"""`stop` of an export drops the writes of a client that has disconnected in good order, and exits with 0.
+"""A client sends 8 MiB of writes, a flush and a disconnect, and closes. The fabric is slow, so the export is still at work when it is
+stopped. It must carry the writes out, or fail the stop.
 
-A client sends 8 MiB of writes to a volume, a flush and a disconnect, and closes. The fabric is slow (1 MB/s), so the export is still at work
-when it is stopped. It gives the writes up after 3 s, far within its `stop_timeout` of 90 s, and ends cleanly. MODE=down uses `down` and `up`.
-
-Promises: docs/nbd.md ("Every command that reached the export before [a disconnect] is carried out, even if the client closes without
-reading a reply"), and docs/services.md (`stop` exits with 1 if the task could not flush).
-
-Cause (read): `CLOSING_TIME` (access/nbd/src/worker.rs:19 and 57) shuts every connection down after 3 s, and the export does not report the
-commands that it drops. It could wait for the `stop_timeout`, or fail the stop.
-
-CONTROL=1 stops the export only once the writes have had their time.
+MODE=down uses `down` and `up`. CONTROL=1 stops the export only once the writes have had their time.
 """
 # id: recover-4 at 27a980e6
-# expected to fail: `stop` and `down` exit with 0, and drop about half of a disconnected client's writes (K70). None had been acknowledged, but docs/nbd.md promises them.
-# loss: lost data
 # variants: MODE=down
 
 import fcntl

@@ -6,6 +6,7 @@
 //! that one gets no answer at all meanwhile, so that it does not build on data that is about to change.
 
 use crate::Catalog;
+use fatewire_wire::RegionId;
 use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
@@ -13,7 +14,7 @@ use socket2::Socket;
 use std::io;
 use std::os::fd::OwnedFd;
 
-/// The connections of one server. Each is listed until its socket is closed.
+/// The connections of one server. Each is listed for as long as it may write.
 pub struct Barrier(OwnedFd);
 
 /// What a connection is listed under.
@@ -32,11 +33,19 @@ impl Entry {
         Self { number, region: Self::UNCHOSEN }
     }
 
-    /// The entry of a connection that has chosen `export`.
-    pub fn choosing(self, catalog: &Catalog, export: usize) -> Self {
-        let region = catalog.exports[export].attachment.region;
+    /// The entry of a connection that has chosen an export of `region`.
+    pub fn choosing(self, catalog: &Catalog, region: RegionId) -> Self {
         let first = catalog.exports.iter().position(|it| it.attachment.region == region);
         Self { region: first.and_then(|index| index.try_into().ok()).expect("a task has few mappings"), ..self }
+    }
+
+    pub fn number(self) -> u64 {
+        self.number
+    }
+
+    /// The same for every connection to one region. It indexes the catalog's exports.
+    pub fn region(self) -> usize {
+        self.region.into()
     }
 
     pub fn has_chosen(self) -> bool {
@@ -75,6 +84,11 @@ impl Barrier {
     pub fn update(&self, socket: &Socket, entry: Entry, suspected: bool) -> io::Result<()> {
         let flags = if suspected { EventFlags::RDHUP | EventFlags::IN } else { EventFlags::RDHUP };
         Ok(epoll::modify(&self.0, socket, entry.pack(), flags)?)
+    }
+
+    /// Takes a connection off the list, because it will never write again.
+    pub fn remove(&self, socket: &Socket) -> io::Result<()> {
+        Ok(epoll::delete(&self.0, socket)?)
     }
 
     /// Connections that have hung up go first, then the suspected ones, each oldest first, and then all the rest.

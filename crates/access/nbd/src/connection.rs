@@ -1,8 +1,10 @@
 //! One client's socket, and the session that runs on it.
 
 use crate::barrier::{Barrier, Entry, Standing};
+use crate::claims::Claims;
 use crate::outage::Outages;
-use crate::{Catalog, Pages, Session, Tag};
+use crate::witness::{Wait, Witness};
+use crate::{Catalog, Claim, Pages, Session, Tag};
 use fatewire_client::pipelined::{Completion, Error, Op, Port};
 use fatewire_net::{Interest, now};
 use fatewire_wire::control_page::{ControlPage, State};
@@ -10,6 +12,8 @@ use fatewire_wire::{MapId, Time};
 use socket2::Socket;
 use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// How long a client may take to choose an export. Without a limit, idle connections could use up every slot.
@@ -33,11 +37,21 @@ const RESET_TIME: Duration = Duration::from_millis(100);
 /// How often a request that waits at the barrier is tried again.
 const BARRIER_POLL: Duration = Duration::from_millis(1);
 
+/// How many bytes are sent ahead of a reply, one at a time. Linux delays its acknowledgement of one short segment, but not of two.
+const PROBE_BYTES: usize = 2;
+
+const DEAF: &str = "the client can no longer be sent a reply";
+
 /// What the connections of a server share.
+#[derive(Clone, Copy)]
 pub struct Server<'a> {
     pub control_page: &'a ControlPage,
     pub catalog: &'a Catalog,
     pub barrier: &'a Barrier,
+    /// Those of each region, by [`Entry::region`].
+    pub claims: &'a [Claims],
+    /// Whether a command of a client that had disconnected has failed during the stop.
+    pub has_dropped: &'a AtomicBool,
     /// The deadline of page requests.
     pub deadline: Option<Duration>,
 }
@@ -48,7 +62,13 @@ pub struct Connection {
     socket: Socket,
     /// It is `None` on a Unix socket.
     outages: Option<Outages>,
+    /// So is this.
+    witness: Option<Witness>,
     entry: Entry,
+    /// Whether it is on the barrier's list.
+    is_listed: bool,
+    /// Whether the server is stopping.
+    is_closing: bool,
     /// The connection's index in its worker's table, which is part of each token.
     index: usize,
     session: Session,
@@ -75,6 +95,8 @@ pub struct Connection {
 struct Submitter<'a> {
     server: &'a Server<'a>,
     port: &'a mut Port,
+    socket: &'a Socket,
+    witness: Option<&'a mut Witness>,
     entry: Entry,
     index: usize,
     is_abandoned: Option<bool>,
@@ -83,33 +105,89 @@ struct Submitter<'a> {
     standing: Option<Standing>,
     submitted: usize,
     is_barred: bool,
+    /// Whether the client can no longer be sent anything.
+    is_deaf: bool,
+    /// Whether the port has refused a request for good.
+    has_failed: bool,
+    wait: Option<Wait>,
     barred_since: Option<Time>,
 }
 
 impl Pages for Submitter<'_> {
     fn attach(&mut self, export: &fatewire_client::Attachment) {
+        self.entry = self.entry.choosing(self.server.catalog, export.region);
         let _ = self.port.attach(export);
     }
 
-    fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
-        let writes = matches!(op, Op::Write { .. } | Op::Discard { .. });
-        if writes && self.is_abandoned == Some(true) {
-            return Err(Error::Invalid("the client hung up without NBD_CMD_DISC".into()));
+    fn claim(&mut self, arrived: Time, bytes: Range<u64>, is_whole: bool) -> Result<Claim, Error> {
+        let claim = self.try_claim(arrived, bytes, is_whole);
+        if claim.as_ref().is_err_and(|error| !matches!(error, Error::Full)) {
+            self.witness.iter_mut().for_each(|witness| witness.withdraw());
         }
-        let standing = self.standing.get_or_insert_with(|| self.server.barrier.standing(self.entry));
-        // After a hang-up, the next turn reads the rest of the input, which tells whether to go on.
-        let is_in_doubt = (standing.has_hung_up || self.may_be_stale) && self.is_abandoned.is_none();
-        if !standing.may_read || writes && (!standing.may_write || is_in_doubt) {
-            let since = arrived.max(*self.barred_since.get_or_insert_with(now));
-            if self.server.deadline.is_some_and(|deadline| now().since(since) >= deadline) {
-                return Err(Error::TimedOut("the writes of a closed or stalled connection must end first".into()));
-            }
-            self.is_barred = true;
-            return Err(Error::Full);
+        claim
+    }
+
+    fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
+        match op {
+            // Other connections may be waiting for a write that has its claim, so it no longer waits for them.
+            Op::Write { .. } | Op::Discard { .. } => self.check_own_writes(arrived)?,
+            Op::Read { .. } | Op::Probe { .. } if self.is_deaf => return Err(Error::Invalid(DEAF.into())),
+            _ if !self.standing().may_read => return Err(self.bar(arrived)),
+            _ => {}
         }
         self.barred_since = None;
         let token = (self.index as u64) << 48 | u64::from(tag.job) << 32 | u64::from(tag.at);
-        self.port.submit_queued(arrived, token, mapping, op).map(|()| self.submitted += 1)
+        let submitted = self.port.submit_queued(arrived, token, mapping, op);
+        self.has_failed |= submitted.as_ref().is_err_and(|error| !matches!(error, Error::Full));
+        submitted.map(|()| self.submitted += 1)
+    }
+}
+
+impl Submitter<'_> {
+    fn standing(&mut self) -> Standing {
+        *self.standing.get_or_insert_with(|| self.server.barrier.standing(self.entry))
+    }
+
+    /// The error that makes a request wait, or that fails it once it has waited for too long.
+    fn bar(&mut self, arrived: Time) -> Error {
+        let since = arrived.max(*self.barred_since.get_or_insert_with(now));
+        // A client that has disconnected could not learn of the failure.
+        if self.is_abandoned != Some(false) && self.server.deadline.is_some_and(|it| now().since(since) >= it) {
+            return Error::TimedOut("the writes of a closed or stalled connection must end first".into());
+        }
+        self.is_barred = true;
+        Error::Full
+    }
+
+    /// Fails if the client has given its writes up, or may have.
+    fn check_own_writes(&mut self, arrived: Time) -> Result<(), Error> {
+        let is_abandoned = self.is_abandoned;
+        match is_abandoned {
+            Some(true) => Err(Error::Invalid("the client hung up without NBD_CMD_DISC".into())),
+            // After a hang-up, the next turn reads the rest of the input, which tells whether to go on.
+            None if self.standing().has_hung_up || self.may_be_stale => Err(self.bar(arrived)),
+            _ => Ok(()),
+        }
+    }
+
+    fn try_claim(&mut self, arrived: Time, bytes: Range<u64>, is_whole: bool) -> Result<Claim, Error> {
+        self.check_own_writes(arrived)?;
+        let (standing, is_queued) = (self.standing(), self.witness.as_ref().is_some_and(|it| it.is_queued()));
+        let is_free = standing.may_read && standing.may_write;
+        if !is_free && (!is_queued || self.is_abandoned.is_some()) {
+            return Err(self.bar(arrived));
+        }
+        let Some(witness) = &mut self.witness else { return Ok(Claim { end: bytes.end, hold: None }) };
+        let (claims, number) = (&self.server.claims[self.entry.region()], self.entry.number());
+        if self.is_abandoned.is_some() {
+            // The barrier keeps the others out now.
+            witness.withdraw();
+            return Ok(Claim { end: bytes.end, hold: Some(claims.claim(number, bytes, arrived).hold) });
+        }
+        witness.ask(now(), (self.socket, number), claims, (bytes, arrived, is_whole)).map_err(|wait| {
+            self.wait = self.wait.filter(|it| *it == Wait::Probe).or(Some(wait));
+            if wait == Wait::Payload { Error::Full } else { self.bar(arrived) }
+        })
     }
 }
 
@@ -121,8 +199,12 @@ pub fn unpack(token: u64) -> (usize, Tag) {
 
 impl Connection {
     pub fn new(now: Time, socket: Socket, entry: Entry, index: usize) -> Self {
+        let is_tcp = socket.local_addr().is_ok_and(|address| address.as_socket().is_some());
         Self {
-            outages: socket.local_addr().is_ok_and(|address| address.as_socket().is_some()).then(|| Outages::new(now)),
+            outages: is_tcp.then(|| Outages::new(now)),
+            witness: is_tcp.then(Witness::default),
+            is_listed: true,
+            is_closing: false,
             socket,
             entry,
             index,
@@ -146,7 +228,8 @@ impl Connection {
     }
 
     /// Takes the answer to a page request.
-    pub fn answer(&mut self, tag: Tag, completion: &Completion<'_>) {
+    pub fn answer(&mut self, tag: Tag, completion: &Completion<'_>, server: &Server<'_>) {
+        self.note_failure(completion.result.is_err(), server);
         self.unanswered -= 1;
         self.answered_at = completion.at;
         match &completion.result {
@@ -156,8 +239,20 @@ impl Connection {
         }
     }
 
+    fn note_failure(&self, has_failed: bool, server: &Server<'_>) {
+        if has_failed && self.is_closing && self.has_disconnected() {
+            server.has_dropped.store(true, Relaxed);
+        }
+    }
+
+    /// Whether its client has left in good order, and relies on its commands being carried out.
+    pub fn has_disconnected(&self) -> bool {
+        self.is_abandoned == Some(false) && !self.has_ended
+    }
+
     /// Starts to end the connection, because the server is stopping.
     pub fn close(&mut self) {
+        self.is_closing = true;
         self.session.close();
         // Reading once more lets the commands that are still in the socket get an `ESHUTDOWN` reply.
         self.readable = true;
@@ -166,10 +261,10 @@ impl Connection {
         }
     }
 
-    /// Ends the commands that remain when the server stops.
+    /// Has the next turn end the commands that remain when the server stops.
     pub fn shut_down(&mut self) {
         self.session.shut_down();
-        let _ = self.socket.send(self.session.output());
+        self.drop_at = Time::default();
     }
 
     /// Does what can be done now. Returns when to call again at the latest, or `None` once the connection may be dropped.
@@ -180,6 +275,7 @@ impl Connection {
                 _ => self.has_ended = true,
             }
             self.session.shut_down();
+            self.witness = None;
             port.abandon(|token| unpack(token).0 == self.index);
             // Neither call can fail in a way that matters. The shutdown makes the barrier count this as a hang-up.
             let _ = (port.unwatch(&self.socket), self.socket.shutdown(Shutdown::Both));
@@ -195,37 +291,53 @@ impl Connection {
             Some(outages) => outages.review(now(), || fatewire_sys::tcp::silence(&self.socket))?,
             None => (false, Time::NEVER),
         };
-        let (entry, index, is_abandoned) = (self.entry, self.index, self.is_abandoned);
+        let (index, is_abandoned) = (self.index, self.is_abandoned);
         if self.unanswered == 0 {
             self.answered_at = time;
         }
-        let mut pages = Submitter {
-            server,
-            port,
-            entry,
-            index,
-            is_abandoned,
-            may_be_stale,
-            standing,
-            submitted: 0,
-            is_barred: false,
-            barred_since: self.barred_since,
-        };
+        let (mut standing, mut is_barred) = (standing, false);
         loop {
+            let mut pages = Submitter {
+                server,
+                port,
+                socket: &self.socket,
+                witness: self.witness.as_mut(),
+                entry: self.entry,
+                index,
+                is_abandoned,
+                may_be_stale,
+                standing,
+                submitted: 0,
+                is_barred,
+                is_deaf: self.session.has_output_ended(),
+                has_failed: false,
+                wait: None,
+                barred_since: self.barred_since,
+            };
             self.session.advance(server.catalog, &mut pages);
-            self.unanswered += std::mem::take(&mut pages.submitted);
+            let Submitter { entry, submitted, has_failed, wait, .. } = pages;
+            (standing, is_barred, self.barred_since) = (pages.standing, pages.is_barred, pages.barred_since);
+            self.unanswered += submitted;
+            self.note_failure(has_failed, server);
+            match wait {
+                Some(Wait::Payload) => self.session.read_payload(),
+                Some(Wait::Probe) => self.probe(),
+                Some(Wait::Others) | None => {}
+            }
+            if std::mem::replace(&mut self.entry, entry) != entry {
+                server.barrier.update(&self.socket, entry, false)?;
+            }
             if !self.write(time, server.control_page)? {
                 break;
             }
         }
-        self.barred_since = pages.barred_since;
-        let mut next = if pages.is_barred { time + BARRIER_POLL } else { next_look };
-        if let Some(export) = self.session.export().filter(|_| !self.entry.has_chosen()) {
-            self.entry = self.entry.choosing(server.catalog, export);
-            server.barrier.update(&self.socket, self.entry, false)?;
+        let mut next = if is_barred { time + BARRIER_POLL } else { next_look };
+        if self.is_listed && self.is_abandoned.is_some() && self.export().is_some() && !self.session.may_write() {
+            server.barrier.remove(&self.socket)?;
+            self.is_listed = false;
         }
-        self.readable |= pages.standing.is_some_and(|standing| standing.has_hung_up);
-        if pages.is_barred && time.since(self.sent_at) >= RESET_TIME {
+        self.readable |= standing.is_some_and(|standing| standing.has_hung_up);
+        if is_barred && time.since(self.sent_at) >= RESET_TIME {
             self.session.read_ahead();
         }
         let withheld = self.session.acknowledges() && server.control_page.state() != State::Open;
@@ -246,7 +358,14 @@ impl Connection {
         if self.interest.replace(interest) != Some(interest) {
             port.watch(&self.socket, self.index as u64, interest)?;
         }
-        Ok(next.min(self.review_suspicion(time, server.barrier)?))
+        Ok(if self.is_listed { next.min(self.review_suspicion(time, server.barrier)?) } else { next })
+    }
+
+    /// Sends the client something to acknowledge, unless a reply is about to go anyway.
+    fn probe(&mut self) {
+        for _ in 0..PROBE_BYTES {
+            self.session.send_ahead(|byte| send(&self.socket, &mut self.witness, &[byte]).is_ok());
+        }
     }
 
     /// Reads what the session has room for, or everything if the client has hung up. Returns the connection's standing
@@ -310,7 +429,7 @@ impl Connection {
             (State::Open | State::Held(_), _) => {
                 self.suspected_until = self.suspected_until.map(|until| until.min(time + RESET_TIME));
                 let has_lingered = self.session.has_input_ended() && time.since(self.sent_at) >= LINGER_TIME;
-                match unless_blocked(self.socket.send(self.session.output())) {
+                match unless_blocked(send(&self.socket, &mut self.witness, self.session.output())) {
                     Ok(None) if !has_lingered => return Ok(false),
                     Ok(Some(bytes)) => self.session.sent(bytes),
                     Ok(None) | Err(_) => {
@@ -326,6 +445,12 @@ impl Connection {
         self.socket.send(self.session.output())?;
         Err(ErrorKind::ConnectionAborted.into())
     }
+}
+
+fn send(socket: &Socket, witness: &mut Option<Witness>, bytes: &[u8]) -> io::Result<usize> {
+    let Some(witness) = witness else { return socket.send(bytes) };
+    let before = now();
+    socket.send(bytes).inspect(|sent| witness.note_sent(before, *sent))
 }
 
 fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {

@@ -1,11 +1,13 @@
 //! Splits one NBD command into page requests to the switch, and builds its reply from their answers.
 
+use crate::claims::Hold;
 use crate::protocol::{Errno, Reply, allocation};
 use fatewire_port::{Error, Op};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::page::PROBE_PAGES_MAX;
 use fatewire_wire::view::Extent;
 use fatewire_wire::{MapId, PAGE_SIZE, Page, Time};
+use std::ops::Range;
 
 const PAGE: u64 = PAGE_SIZE as u64;
 static ZEROS: Page = [0; PAGE_SIZE];
@@ -18,11 +20,25 @@ pub struct Tag {
     pub(crate) at: u32,
 }
 
+/// A job's leave to write the next part of its range.
+#[derive(Default)]
+pub struct Claim {
+    /// Where that part ends.
+    pub(crate) end: u64,
+    pub(crate) hold: Option<Hold>,
+}
+
 /// Where a session sends its page requests. Each answer comes back through [`crate::Session::answer`].
 pub trait Pages {
     /// Submits one page request of a command that arrived at `arrived`. If this returns [`Error::Full`], the session
     /// submits the request again later. Any other error fails the command.
     fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error>;
+
+    /// Is asked before `bytes` are written, which end their command if it `is_whole`. Errors mean what they do for
+    /// [`Pages::submit`].
+    fn claim(&mut self, _arrived: Time, bytes: Range<u64>, _is_whole: bool) -> Result<Claim, Error> {
+        Ok(Claim { end: bytes.end, hold: None })
+    }
 
     /// Prepares for requests through a mapping. If that fails, so do they.
     fn attach(&mut self, _: &Attachment) {}
@@ -46,6 +62,12 @@ pub enum Work {
     },
 }
 
+impl Work {
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Write | Self::Fill | Self::Punch)
+    }
+}
+
 /// Why a job cannot send its next page request now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blocked {
@@ -67,6 +89,9 @@ pub struct Job {
     next: u64,
     end: u64,
     unanswered: u32,
+    claim: Claim,
+    /// The holds of its earlier claims, until their requests have been answered.
+    spent: Vec<Hold>,
     /// The buffer in which a read of several pages is assembled. It is empty for every other job.
     gathered: Vec<u8>,
     failure: Option<Error>,
@@ -81,7 +106,8 @@ impl Job {
     pub fn new(cookie: u64, arrived: Time, work: Work, start: u64, end: u64, then_flush: bool) -> Self {
         let scattered = work == Work::Read && start / PAGE != (end - 1) / PAGE;
         let gathered = if scattered { vec![0; narrow(end - start)] } else { Vec::new() };
-        Self { cookie, arrived, work, then_flush, start, next: start, end, unanswered: 0, gathered, failure: None }
+        let (unanswered, claim, spent, failure) = Default::default();
+        Self { cookie, arrived, work, then_flush, start, next: start, end, unanswered, claim, spent, gathered, failure }
     }
 
     /// Returns the size of the job's read buffer, which counts against the connection's backlog.
@@ -127,7 +153,8 @@ impl Job {
             // Once one request has failed, the rest are not sent. The loop goes on, because a write's payload must
             // still be consumed from `input`.
             if self.failure.is_none() {
-                match to.submit(self.arrived, tag, export.mapping, op) {
+                match self.ensure_claim(input.len(), to).and_then(|()| to.submit(self.arrived, tag, export.mapping, op))
+                {
                     Ok(()) => self.unanswered += 1,
                     Err(Error::Full) => return Err(Blocked::Room),
                     Err(error) => self.failure = Some(error),
@@ -137,6 +164,19 @@ impl Job {
                 *input = &input[length..];
             }
             self.next = next;
+            if self.next >= self.claim.end || self.failure.is_some() {
+                self.spent.extend(self.claim.hold.take().filter(|_| self.unanswered > 0));
+            }
+        }
+        Ok(())
+    }
+
+    /// Claims what it is about to write. That is only the pages whose payload is `buffered`, so a slow client holds up no other.
+    fn ensure_claim(&mut self, buffered: usize, to: &mut impl Pages) -> Result<(), Error> {
+        if self.work.writes() && self.next >= self.claim.end {
+            let is_whole = buffered >= self.payload_left();
+            let end = if is_whole { self.end } else { (self.next + buffered as u64) / PAGE * PAGE };
+            self.claim = to.claim(self.arrived, self.next..end, is_whole)?;
         }
         Ok(())
     }
@@ -144,6 +184,9 @@ impl Job {
     /// Takes the answer to one page request.
     pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &Error>) {
         self.unanswered -= 1;
+        if self.unanswered == 0 {
+            self.spent.clear();
+        }
         match answer {
             Ok(page) if !self.gathered.is_empty() => {
                 let piece = self.piece(self.start + u64::from(tag.at), page);

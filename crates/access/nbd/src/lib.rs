@@ -6,6 +6,7 @@
 mod arrivals;
 mod barrier;
 mod catalog;
+mod claims;
 mod connection;
 mod handshake;
 mod job;
@@ -15,9 +16,10 @@ mod protocol;
 mod server;
 mod session;
 mod transmission;
+mod witness;
 mod worker;
 
 pub use catalog::{Catalog, Export};
-pub use job::{Pages, Tag};
+pub use job::{Claim, Pages, Tag};
 pub use server::serve;
 pub use session::Session;

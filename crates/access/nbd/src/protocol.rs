@@ -183,6 +183,15 @@ impl Reply<'_> {
     }
 }
 
+/// Gives the first reply in `output` the structured form, if it is a [`Reply::Done`].
+pub fn restructure(output: &mut Vec<u8>) {
+    if let Some(cookie) = output.strip_prefix(&magic::SIMPLE_REPLY.to_be_bytes()).and_then(|rest| rest.get(4..12)) {
+        let mut chunk = Vec::new();
+        put_chunk(&mut chunk, u64::from_be_bytes(cookie.try_into().expect("it has eight bytes")), 0, &[]);
+        output.splice(..16, chunk);
+    }
+}
+
 fn put_simple(output: &mut Vec<u8>, cookie: u64, error: u32, data: &[u8]) {
     for field in [&magic::SIMPLE_REPLY.to_be_bytes(), &error.to_be_bytes(), &cookie.to_be_bytes()[..], data] {
         output.extend_from_slice(field);

@@ -2,6 +2,7 @@
 
 use crate::Catalog;
 use crate::barrier::{Barrier, Entry};
+use crate::claims::Claims;
 use crate::connection::Server;
 use crate::outage;
 use crate::worker::{self, Accepted, CONNECTIONS_MAX};
@@ -15,13 +16,16 @@ use rustix::process::Pid;
 use socket2::Socket;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::Scope;
 use std::time::Duration;
 
 /// Each worker needs a port of its own, so the limit on a task's ports also limits the workers.
 const WORKERS_MAX: usize = PORTS_PER_TASK_MAX as usize;
+
+/// The kernel lowers this to its own limit. A TCP client that overflows the queue may take itself for connected, and wait for ever.
+const BACKLOG: i32 = i32::MAX;
 
 /// The pause after an `accept` fails for want of descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -42,24 +46,17 @@ impl Worker {
     fn start<'a>(
         scope: &'a Scope<'a, '_>,
         task: &'a Task,
-        catalog: &'a Catalog,
+        server: Server<'a>,
         connection_counts: &'a [AtomicUsize],
-        barrier: &'a Barrier,
     ) -> Result<Self, Error> {
         let mut port = task.port()?;
-        catalog.exports.iter().try_for_each(|export| port.pipelined().attach(&export.attachment))?;
+        server.catalog.exports.iter().try_for_each(|export| port.pipelined().attach(&export.attachment))?;
         let (waker, (accepted, queue)) = (port.pipelined().waker(), mpsc::channel());
         let thread = Arc::new(OnceLock::new());
         let own = thread.clone();
         let work = move || {
             own.get_or_init(rustix::thread::gettid);
-            let (control_page, deadline) = (task.control_page(), task.port_options().deadline);
-            worker::work(
-                port.pipelined(),
-                &Server { control_page, catalog, barrier, deadline },
-                connection_counts,
-                &queue,
-            );
+            worker::work(port.pipelined(), &server, connection_counts, &queue);
         };
         std::thread::Builder::new().name("nbd".into()).spawn_scoped(scope, work)?;
         Ok(Self { accepted: Some(accepted), waker, permits: Permits::default(), thread })
@@ -90,11 +87,17 @@ impl Drop for Worker {
 pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl AsFd) -> Result<(), Error> {
     let (listener, mut events) = (Socket::from(listener), task.events()?);
     listener.set_nonblocking(true)?;
+    listener.listen(BACKLOG)?;
     let connection_counts: Vec<_> = catalog.exports.iter().map(|_| AtomicUsize::new(0)).collect();
     let (barrier, mut accepted) = (Barrier::new()?, 0);
+    let (claims, has_dropped) =
+        (Vec::from_iter(catalog.exports.iter().map(|_| Claims::default())), AtomicBool::new(false));
+    let (control_page, deadline) = (task.control_page(), task.port_options().deadline);
+    let server =
+        Server { control_page, catalog, barrier: &barrier, claims: &claims, has_dropped: &has_dropped, deadline };
     std::thread::scope(|scope| {
         // The first worker starts at once, so that a connection can be served even if starting more workers fails.
-        let mut workers = vec![Worker::start(scope, task, catalog, &connection_counts, &barrier)?];
+        let mut workers = vec![Worker::start(scope, task, server, &connection_counts)?];
         let listener = listener;
         fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
         loop {
@@ -125,7 +128,7 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
                 Ok(socket) => {
                     if workers.len() < WORKERS_MAX
                         && workers.iter().all(|worker| worker.connections() > 0)
-                        && let Ok(worker) = Worker::start(scope, task, catalog, &connection_counts, &barrier)
+                        && let Ok(worker) = Worker::start(scope, task, server, &connection_counts)
                     {
                         workers.push(worker);
                     }
@@ -145,7 +148,10 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
     })?;
     let mut port = task.port()?;
     let mut volumes = catalog.exports.iter().map(|export| export.current()).filter(|it| it.durable);
-    let flushed = volumes.try_for_each(|volume| port.flush(&volume));
+    let mut flushed = volumes.try_for_each(|volume| port.flush(&volume));
+    if has_dropped.into_inner() {
+        flushed = flushed.and(Err(io::Error::other("a command of a client that had disconnected has failed").into()));
+    }
     task.close(i32::from(flushed.is_err())).and(flushed)
 }
 

@@ -4,7 +4,7 @@ use crate::arrivals::Arrivals;
 use crate::catalog::Catalog;
 use crate::handshake::{Handshake, OPTION_BYTES_MAX, Step};
 use crate::job::{Pages, Tag};
-use crate::protocol::Errno;
+use crate::protocol::{Errno, PAYLOAD_BYTES_MAX, magic, restructure};
 use crate::transmission::{BACKLOG_BYTES_MAX, Pause, STOPPING, Transmission};
 use fatewire_port::Error;
 use fatewire_wire::Time;
@@ -44,6 +44,10 @@ pub struct Session {
     output: Vec<u8>,
     sent: usize,
     acknowledges: bool,
+    /// The client has hung up after `NBD_CMD_DISC`.
+    has_disconnected: bool,
+    /// The first bytes of the next reply, which have gone before it.
+    lead: Vec<u8>,
 }
 
 impl Default for Session {
@@ -61,6 +65,8 @@ impl Default for Session {
             output,
             sent: 0,
             acknowledges: false,
+            has_disconnected: false,
+            lead: Vec::new(),
         }
     }
 }
@@ -94,12 +100,52 @@ impl Session {
         }
     }
 
+    /// Makes room for the rest of the payload of the write in progress.
+    pub fn read_payload(&mut self) {
+        if !self.input_ended && self.room().is_empty() {
+            self.resize_input(PAYLOAD_BYTES_MAX as usize + INPUT_BYTES);
+        }
+    }
+
     /// Takes all the input of a client that has hung up, which is at most what its socket held.
     pub fn received_last(&mut self, now: Time, rest: &[u8]) {
         self.resize_input((self.unread.len() + rest.len()).max(INPUT_BYTES));
         self.input[self.unread.end..][..rest.len()].copy_from_slice(rest);
         self.received(now, rest.len());
         self.input_ended = true;
+        self.has_disconnected = !self.is_abandoned();
+    }
+
+    /// Whether a client that has hung up has left a command that may still change the export.
+    pub fn may_write(&self) -> bool {
+        let queued = if self.has_disconnected { &self.input[self.unread.clone()] } else { &[] };
+        matches!(&self.phase, Phase::Transmission(it) if it.writes_in(queued))
+    }
+
+    /// Whether the client can no longer be sent anything.
+    pub fn has_output_ended(&self) -> bool {
+        self.output_ended
+    }
+
+    /// Gives `send` a byte that the next reply begins with, whichever that will be, if there is one. It returns whether the byte has
+    /// gone. A command must be in progress.
+    pub fn send_ahead(&mut self, send: impl FnOnce(u8) -> bool) {
+        if let Phase::Transmission(transmission) = &self.phase
+            && self.output().is_empty()
+        {
+            let first = if transmission.is_structured() { magic::STRUCTURED_REPLY } else { magic::SIMPLE_REPLY };
+            self.lead.extend(first.to_be_bytes().get(self.lead.len()).filter(|byte| send(**byte)));
+        }
+    }
+
+    /// Leaves out of a new reply what has gone ahead of it.
+    fn follow_lead(&mut self) {
+        if !self.lead.is_empty() && !self.output.is_empty() {
+            if !self.output.starts_with(&self.lead) {
+                restructure(&mut self.output);
+            }
+            self.sent = std::mem::take(&mut self.lead).len();
+        }
     }
 
     /// Whether the client has closed its side.
@@ -144,7 +190,7 @@ impl Session {
         if let Phase::Transmission(transmission) = &mut self.phase {
             // A stopping server refuses new commands, unless the client has disconnected. Such a client could not learn
             // of the refusal, so everything that it sent is carried out.
-            let admit = !self.closing || self.output_ended;
+            let admit = !self.closing || self.output_ended || self.has_disconnected;
             let pause = transmission.advance(admit, &self.arrivals, &mut input, &mut self.output, pages);
             let needs_input = pause == Pause::NeedsInput && self.input_ended;
             let idle = pause == Pause::NeedsInput && !admit && input.is_empty() && transmission.is_between_commands();
@@ -153,12 +199,14 @@ impl Session {
             }
         }
         self.unread.start = self.unread.end - input.len();
+        self.follow_lead();
     }
 
     /// Takes the body of the answer to a page request, or the reason why it failed.
     pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &Error>) {
         if let Phase::Transmission(transmission) = &mut self.phase {
             transmission.answer(tag, answer, &mut self.output);
+            self.follow_lead();
             self.acknowledges |= answer.is_ok() && !self.output().is_empty();
         }
     }
@@ -221,6 +269,7 @@ impl Session {
             (std::mem::replace(&mut self.phase, Phase::Over), between_replies)
         {
             transmission.fail(errno, why, &mut self.output);
+            self.follow_lead();
         }
     }
 

@@ -67,18 +67,28 @@ impl Transmission {
     }
 
     /// Whether the commands in `input`, which is all that the client sent, end with `NBD_CMD_DISC`.
-    pub fn disconnects_in(&self, mut input: &[u8]) -> bool {
+    pub fn disconnects_in(&self, input: &[u8]) -> bool {
+        self.commands_in(input).any(|it| it == command::DISC)
+    }
+
+    /// Whether a command in progress or in `input` changes the export.
+    pub fn writes_in(&self, input: &[u8]) -> bool {
+        self.jobs.iter().flatten().any(|job| job.work.writes())
+            || self.commands_in(input).any(|it| matches!(it, command::WRITE | command::WRITE_ZEROES | command::TRIM))
+    }
+
+    pub fn is_structured(&self) -> bool {
+        self.terms.structured
+    }
+
+    fn commands_in(&self, mut input: &[u8]) -> impl Iterator<Item = u16> {
         let unsent = self.unsent.iter().filter_map(|index| self.jobs[usize::from(*index)].as_ref());
         let mut payload = unsent.map(Job::payload_left).sum::<usize>() + self.refused.as_ref().map_or(0, |it| it.0);
-        while let Some((head, rest)) = input.get(payload..).and_then(|it| RequestHead::read_from_prefix(it).ok())
-            && head.magic.get() == magic::REQUEST
-        {
-            if head.command.get() == command::DISC {
-                return true;
-            }
+        std::iter::from_fn(move || {
+            let (head, rest) = RequestHead::read_from_prefix(input.get(payload..)?).ok()?;
             (input, payload) = (rest, head.payload_bytes());
-        }
-        false
+            (head.magic.get() == magic::REQUEST).then(|| head.command.get())
+        })
     }
 
     /// Sends page requests, and takes commands off the front of `input` for as long as there is room.
@@ -153,7 +163,7 @@ impl Transmission {
         if flags & !(allowed | flag::FUA) != 0 {
             return Err((Errno::Invalid, "a flag does not suit the command"));
         }
-        if self.export.is_read_only && matches!(work, Work::Write | Work::Fill | Work::Punch) {
+        if self.export.is_read_only && work.writes() {
             return Err((Errno::NotPermitted, "a snapshot cannot be written"));
         }
         if work == Work::Flush {
@@ -173,8 +183,7 @@ impl Transmission {
             let errno = if self.terms.structured { Errno::Overflow } else { Errno::Invalid };
             return Err((errno, "a read or write is at most 32 MiB"));
         }
-        let then_flush =
-            has(flag::FUA) && self.export.durable && matches!(work, Work::Write | Work::Fill | Work::Punch);
+        let then_flush = has(flag::FUA) && self.export.durable && work.writes();
         Ok(Job::new(head.cookie.get(), arrived, work, offset, end, then_flush))
     }
 

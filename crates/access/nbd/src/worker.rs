@@ -15,7 +15,8 @@ use std::time::Duration;
 /// The most connections of one worker.
 pub const CONNECTIONS_MAX: usize = 16;
 
-/// How long commands in progress may take once the server is stopping.
+/// How long commands in progress may take once the server is stopping. Those of a client that has disconnected have no such limit,
+/// since it could not learn of their failure.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
 /// A newly accepted socket, its entry in the barrier, and the permit by which the server counts it among the worker's
@@ -41,7 +42,8 @@ pub fn work(port: &mut Port, server: &Server<'_>, connection_counts: &[AtomicUsi
             }
         }
 
-        let mut wake_at = stop_at;
+        let is_overdue = stop_at <= time;
+        let mut wake_at = if is_overdue { Time::NEVER } else { stop_at };
         // The starting index rotates, so that each connection in turn gets the first pick of the port's free request
         // slots.
         for index in (0..CONNECTIONS_MAX).map(|offset| (turn + offset) % CONNECTIONS_MAX) {
@@ -49,20 +51,23 @@ pub fn work(port: &mut Port, server: &Server<'_>, connection_counts: &[AtomicUsi
             if stop_at != Time::NEVER {
                 connection.close();
             }
+            if is_overdue && !connection.has_disconnected() {
+                connection.shut_down();
+            }
             match connection.turn(time, server, port) {
                 Some(next) => wake_at = wake_at.min(next),
                 None => slots[index] = None,
             }
         }
-        if stop_at != Time::NEVER && (stop_at <= time || slots.iter().all(Option::is_none)) {
-            return slots.iter_mut().flatten().for_each(|(connection, _)| connection.shut_down());
+        if stop_at != Time::NEVER && slots.iter().flatten().all(|(it, _)| is_overdue && !it.has_disconnected()) {
+            return;
         }
 
         placement.follow(slots.iter().flatten().filter_map(|(connection, _)| connection.export()));
         port.poll(wake_at, |completion| {
             let (index, tag) = unpack(completion.token);
             let (connection, _) = slots[index].as_mut().expect("a connection outlives its requests");
-            connection.answer(tag, &completion);
+            connection.answer(tag, &completion, server);
         });
         for ready in port.take_ready() {
             if let Some((connection, _)) = usize::try_from(ready.token).ok().and_then(|index| slots[index].as_mut()) {

@@ -23,6 +23,14 @@ pub fn silence(socket: impl AsFd) -> std::io::Result<Duration> {
     Ok(Duration::from_millis(info[DATA].min(info[ACK]).into()))
 }
 
+/// How many of the bytes that were sent the peer has yet to acknowledge.
+pub fn unacknowledged(socket: impl AsFd) -> std::io::Result<u32> {
+    let mut bytes = 0_u32;
+    // SAFETY: this request writes one integer.
+    let result = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    crate::raw::check(result).map(|_| bytes)
+}
+
 /// What the kernel knows of the progress of a connection's output.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Flow {
