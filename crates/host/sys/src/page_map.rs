@@ -75,12 +75,16 @@ impl Query {
         self.0[2]..self.0[3]
     }
 
-    /// Whether its result would depend on whether a page in swap is written.
-    pub fn minds_written(&self) -> bool {
+    /// Whether its result would mislead a program if written pages were in swap, and showed as neither present nor written. Only a
+    /// scan that looks at swap wherever it looks at presence is prepared for that.
+    pub fn needs_presence(&self) -> bool {
         let [.., inverted, all, any, returned] = self.0;
         let finds_swap_anyway = any & !inverted & IS_SWAPPED != 0;
-        let skips_swap = all & !inverted & IS_PRESENT != 0;
-        !skips_swap && ((all | returned) & IS_WRITTEN != 0 || (any & IS_WRITTEN != 0 && !finds_swap_anyway))
+        let selects_empty = all & inverted & (IS_PRESENT | IS_SWAPPED) == IS_PRESENT | IS_SWAPPED;
+        (all | returned) & IS_WRITTEN != 0
+            || all & IS_PRESENT != 0 && !selects_empty
+            || any & (IS_WRITTEN | IS_PRESENT) != 0 && !finds_swap_anyway
+            || returned & (IS_PRESENT | IS_SWAPPED) == IS_PRESENT
     }
 }
 
@@ -100,4 +104,20 @@ fn find(page_map: &File, mut addresses: Range<u64>, [none, all, any]: [u64; 3]) 
         addresses.start = if filled.len() == regions.len() { filled[filled.len() - 1][1] } else { addresses.end };
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_scan_that_counts_swap_as_present_does_without_presence() {
+        let needs = |[inverted, all, any, returned]: [u64; 4]| {
+            Query([0, 0, 0, 0, 0, 0, 0, 0, inverted, all, any, returned]).needs_presence()
+        };
+        let (present, both) = (IS_PRESENT, IS_PRESENT | IS_SWAPPED);
+        let blind = [[0, present, 0, both], [present, present, 0, 0], [0, 0, present, 0], [0, 0, both, present]];
+        assert_eq!(blind.map(needs), [true; 4]);
+        assert_eq!([[0, 0, both, both], [both, both, 0, 0], [0, IS_SWAPPED, 0, IS_SWAPPED]].map(needs), [false; 3]);
+    }
 }

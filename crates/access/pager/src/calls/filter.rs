@@ -9,6 +9,7 @@ use crate::mapped::MappedFiles;
 pub(super) use fatewire_gate::calls::argument;
 
 pub const MADV_GUARD_INSTALL: i32 = 102;
+pub const MADV_GUARD_REMOVE: i32 = 103;
 pub const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
 pub const X32_CALLS: u32 = 0x4000_0000;
 /// The `SECCOMP_RET_DATA` of this filter's verdicts. It distinguishes its stops from those that a filter of the
@@ -47,6 +48,8 @@ const REWRITTEN: &[Row] = {
         (SYS_process_madvise, &[Is(argument(3), -1, MADV_WIPEONFORK)]),
         (SYS_process_madvise, &[Is(argument(3), -1, MADV_DONTFORK)]),
         (SYS_process_madvise, &[Is(argument(3), -1, MADV_GUARD_INSTALL)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_GUARD_REMOVE)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_GUARD_REMOVE)]),
         (SYS_pidfd_getfd, &[]),
         (SYS_io_uring_setup, &[]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, ENABLE_RINGS)]),

@@ -35,14 +35,14 @@ impl Inquiry {
     }
 
     /// Waits until the kernel would tell the truth about the `asked` pages. Those whose markers would not are fetched: all, if the look
-    /// `minds_written` pages.
-    pub fn prepare(&self, asked: Range<u64>, minds_written: bool) -> Result<(), NotYet> {
+    /// `needs_presence`.
+    pub fn prepare(&self, asked: Range<u64>, needs_presence: bool) -> Result<(), NotYet> {
         let space = &self.space;
         NotYet::unless(space.table().counts().moving == 0)?;
         let Some(map) = space.page_map.get() else { return Ok(()) };
         let end = space.table().mapped.last().map_or(0, |last| last.end).min(asked.end);
         let asked = addresses(asked.start.min(end)..end);
-        let doubtful = if minds_written { page_map::swapped(map, asked) } else { page_map::clean_in_swap(map, asked) };
+        let doubtful = if needs_presence { page_map::swapped(map, asked) } else { page_map::clean_in_swap(map, asked) };
         let table = space.table();
         let has_marker = |page: &u64| table.mapped.contains(page) && !table.get(*page).is_local();
         let marked = doubtful.into_iter().flatten().flat_map(pages).filter(has_marker);

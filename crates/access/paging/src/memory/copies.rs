@@ -5,16 +5,21 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
+
 use super::table::Table;
+
+/// The parts of `set` that lie in `pages`.
+fn within(set: &RangeSet<u64>, pages: &Range<u64>) -> Vec<Range<u64>> {
+    let parts = set.overlapping(pages).map(|it| it.start.max(pages.start)..it.end.min(pages.end));
+    parts.filter(|it| !it.is_empty()).collect()
+}
 
 impl Table {
     /// Makes the pages from `target` on copies, where those of `source` are.
     pub fn move_copies(&mut self, source: &Range<u64>, target: u64) {
-        for pages in self.copies.clone().overlapping(source) {
-            let (start, end) = (pages.start.max(source.start), pages.end.min(source.end));
-            if start < end {
-                self.copies.insert(start - source.start + target..end - source.start + target);
-            }
+        for Range { start, end } in within(&self.copies, source) {
+            self.copies.insert(start - source.start + target..end - source.start + target);
         }
     }
 
@@ -28,8 +33,21 @@ impl Table {
     /// Unmaps new guard pages, but remembers which were copies for when the guards are removed.
     pub fn guard(&mut self, pages: Range<u64>) {
         let copies = std::mem::take(&mut self.copies);
+        let guards = [self.guards_in(&pages), within(&self.mapped, &pages)].concat();
         self.unmap(pages);
+        self.guards.extend(guards);
         self.copies = copies;
+    }
+
+    /// The guard pages among `pages`.
+    pub fn guards_in(&self, pages: &Range<u64>) -> Vec<Range<u64>> {
+        within(&self.guards, pages)
+    }
+
+    /// Maps guard pages again. Another thread may have used them already.
+    pub fn unguard(&mut self, pages: Range<u64>) {
+        self.guards.remove(pages.clone());
+        self.mapped.insert(pages);
     }
 
     /// Whether this page would natively read as its file does.

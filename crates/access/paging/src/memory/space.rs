@@ -332,7 +332,8 @@ impl Space {
     /// Like [`Space::trim`], after changes that no event has reported and whose addresses are not known.
     pub(crate) fn trim_all(&self) {
         let table = self.table();
-        let all = table.mapped.first().zip(table.mapped.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        let ends = [&table.mapped, &table.guards].into_iter().flat_map(|set| [set.first(), set.last()]).flatten();
+        let all = ends.cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0);
         drop(table);
         self.trim(all);
     }

@@ -10,7 +10,7 @@ use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 
 use super::call::Call;
-use crate::calls::filter::MADV_GUARD_INSTALL;
+use crate::calls::filter::{MADV_GUARD_INSTALL, MADV_GUARD_REMOVE};
 use crate::calls::outcome::Unhandled;
 use crate::calls::registers::{int, refuse, span};
 use crate::trace::Tracer;
@@ -46,6 +46,7 @@ impl Tracer {
                 space.begin_discard(pages)?;
                 Ok(Some(Call::Guard))
             }
+            MADV_GUARD_REMOVE => Ok(Some(Call::Unguard)),
             _ => {
                 self.note_hiding_from_forks(id);
                 Ok(None)
@@ -69,6 +70,7 @@ impl Tracer {
             }
             libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => return self.enter_discards(id, space, registers),
             MADV_GUARD_INSTALL => refuse(id, registers, libc::EINVAL)?,
+            MADV_GUARD_REMOVE => return Ok(Some(Call::Unguard)),
             _ => self.note_hiding_from_forks(id),
         }
         Ok(None)

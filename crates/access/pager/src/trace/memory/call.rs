@@ -38,6 +38,8 @@ pub enum Call {
     Discard(Discard),
     /// A `madvise` that installs guard pages.
     Guard,
+    /// A `madvise` or a `process_madvise` that removes them.
+    Unguard,
     /// An `io_uring_setup`, with the word of flags that the program gave.
     SetUpRing {
         flags: u64,
@@ -93,6 +95,10 @@ impl Call {
                 let is_complete = [0, -i64::from(libc::ENOMEM)].contains(&registers.rax.cast_signed());
                 update.guarded(span(registers.rdi, registers.rsi), is_complete);
             }
+            Self::Unguard if registers.orig_rax.cast_signed() == libc::SYS_madvise => {
+                update.unguarded(span(registers.rdi, registers.rsi), registers.rax == 0);
+            }
+            Self::Unguard => update.unguarded(0..u64::MAX, false),
             Self::Replace => update.replaced(),
             _ => {}
         }

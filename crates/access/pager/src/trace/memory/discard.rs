@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fatewire_paging::{Failure, Space};
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 
@@ -16,6 +17,8 @@ use crate::trace::census::Census;
 /// The kernel refuses a longer vector.
 const RANGES_MAX: u64 = 1024;
 const RANGE_BYTES: u64 = 16;
+/// The kernel cuts a vector short at this many bytes, as it does that of a `writev`.
+const VECTOR_BYTES_MAX: u64 = 0x7FFF_F000;
 
 impl Tracer {
     pub(in crate::trace) fn enter_discard(
@@ -39,16 +42,28 @@ impl Tracer {
         call: &Registers,
     ) -> Result<Option<Call>, Unhandled> {
         let (vector, count) = (call.rsi, call.rdx & u64::from(u32::MAX));
-        if count > RANGES_MAX {
+        // The kernel refuses these before it looks at any range, with errors that could also come from one.
+        let target =
+            proc::descriptor_field(id, &int(call.rdi).to_string(), "Pid:", 10).and_then(|it| it.try_into().ok());
+        let is_foreign = |target| !self.census.spaces_named(id, Tid(target)).iter().any(|it| Arc::ptr_eq(it, space));
+        if count > RANGES_MAX || int(call.r8) != 0 || target.is_some_and(is_foreign) {
             return Ok(None);
         }
         self.bring_in(id, Arc::clone(space), span(vector, count * RANGE_BYTES))?;
         let word = |offset: u64| id.read_word(vector.saturating_add(offset)).ok();
         let ranges = (0..count).map(|index| Some([word(index * RANGE_BYTES)?, word(index * RANGE_BYTES + 8)?]));
-        match ranges.collect() {
-            Some(ranges) => self.begin_discard(id, space, Discard { ranges, advice: call.r10, is_vector: true }),
-            None => refuse(id, call, libc::EFAULT).map(|()| None),
+        let Some(mut ranges) = ranges.collect::<Option<Vec<_>>>() else {
+            return refuse(id, call, libc::EFAULT).map(|()| None);
+        };
+        if ranges.iter().any(|[_, bytes]| bytes.cast_signed() < 0) {
+            return Ok(None);
         }
+        let mut left = VECTOR_BYTES_MAX;
+        for [_, bytes] in &mut ranges {
+            *bytes = left.min(*bytes);
+            left -= *bytes;
+        }
+        self.begin_discard(id, space, Discard { ranges, advice: call.r10, is_vector: true })
     }
 
     /// Keeps the affected pages from being evicted, or filled with their remote contents, until the call ends.

@@ -37,7 +37,7 @@ impl Tracer {
         if spaces.is_empty() {
             return self.resume(id, Resume::Run(0));
         }
-        let (asked, minds_written) = match call.orig_rax.cast_signed() {
+        let (asked, needs_presence) = match call.orig_rax.cast_signed() {
             libc::SYS_ioctl => self.read_query(id, call.rdx)?,
             libc::SYS_pread64 => {
                 // A fault finds little room while eviction waits.
@@ -58,12 +58,12 @@ impl Tracer {
         if !inquiries.iter().map(Inquiry::place).eq(spaces.iter().map(|space| space.place)) {
             *inquiries = spaces.iter().map(Inquiry::new).collect();
         }
-        inquiries.iter().try_for_each(|inquiry| inquiry.prepare(asked.clone(), minds_written))?;
+        inquiries.iter().try_for_each(|inquiry| inquiry.prepare(asked.clone(), needs_presence))?;
         self.census.thread(id).phase = Phase::Calling(Call::Inquiry);
         self.resume(id, Resume::UntilCallExit)
     }
 
-    /// The pages that a `PAGEMAP_SCAN` asks about, and its [`Query::minds_written`].
+    /// The pages that a `PAGEMAP_SCAN` asks about, and its [`Query::needs_presence`].
     fn read_query(&mut self, id: Tid, address: u64) -> Result<(Range<u64>, bool), Unhandled> {
         let (mut query, own) = (Query::default(), self.census.space(id));
         for (word, offset) in query.0.iter_mut().zip((0..).step_by(8)) {
@@ -73,6 +73,6 @@ impl Tracer {
             *word = read.unwrap_or(0);
         }
         self.keep_only_exit_word(id);
-        Ok((pages(query.addresses()), query.minds_written()))
+        Ok((pages(query.addresses()), query.needs_presence()))
     }
 }

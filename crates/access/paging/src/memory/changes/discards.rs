@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use fatewire_sys::page_map;
+use rangemap::RangeSet;
 
 use super::Update;
 use crate::NotYet;
@@ -72,6 +73,18 @@ impl Update<'_> {
         let used: Vec<u64> = space.table().used_pages(pages).map(|(page, _)| page).collect();
         for page in used.into_iter().filter(|page| space.observe(*page..page + 1)[0].is_guard()) {
             space.table().guard(page..page + 1);
+        }
+    }
+
+    /// Reports that the guards among `range` have gone. Unless the call `is_complete`, the kernel says which.
+    pub fn unguarded(&self, range: Range<u64>, is_complete: bool) {
+        let space = self.space;
+        let guards = space.table().guards_in(&range);
+        for guards in guards {
+            let find = || page_map::swapped(space.page_map.get()?, addresses(guards.clone())).ok();
+            let Some(left) = (if is_complete { Some(Vec::new()) } else { find() }) else { continue };
+            let left: RangeSet<_> = left.into_iter().map(pages).collect();
+            left.gaps(&guards).for_each(|pages| space.table().unguard(pages));
         }
     }
 }

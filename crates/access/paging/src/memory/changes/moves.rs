@@ -65,7 +65,7 @@ impl Update<'_> {
     /// from the pages until then.
     pub fn begin_move(&self, call: Move) -> Moving {
         let Move { ref source, ref in_place, ref fixed, has_other_process, .. } = call;
-        // The table leaves out guard pages, even once their guards have gone.
+        // The table leaves out guard pages.
         let is_whole = || self.space.registered(source.clone()).is_some_and(|found| found.first() == Some(source));
         let is_registered = self.space.pages_all(source) || (self.space.pages_any(source) && is_whole());
         let mut table = self.space.table();
@@ -87,7 +87,11 @@ impl Update<'_> {
             && !table.copies.overlaps(source)
             && is_registered
             && self.space.uffd.unregister(addresses(source.clone())).is_ok();
-        Moving { is_paged: !source.is_empty() && table.mapped.overlaps(source), unregistered, call }
+        Moving {
+            is_paged: !source.is_empty() && (table.mapped.overlaps(source) || table.guards.overlaps(source)),
+            unregistered,
+            call,
+        }
     }
 
     /// Reports the end of a move. `result` is the mapping's pages, if the call succeeded.
