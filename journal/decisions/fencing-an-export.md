@@ -15,6 +15,8 @@ Within one export, the barrier now also holds a later connection's reads and flu
 
 ## What has no fix
 
+This was wrong for a client that connects directly: see [a write proves that its client is there](a-write-proves-that-its-client-is-there.md).
+
 NBD has no sessions. Until a hang-up arrives, a connection that its client has closed looks like a quiet one, and a closed socket still answers keep-alive probes.
 
 | Idea | Why not |

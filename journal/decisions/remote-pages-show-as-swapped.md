@@ -36,7 +36,7 @@ So a reader outside the task, or a traced one of low addresses, can still miss a
 
 | Way | Finding |
 | --- | --- |
-| `PAGE_IS_WRITTEN` | A marker is never written. A scan that selects by it showed 1,678 of 4,096 pages, so its range is now fetched first. A model tester then found the same in a scan that only reports it. One that also demands present pages, as Wasmtime's does, fetches nothing. |
+| `PAGE_IS_WRITTEN` | A marker is never written. A scan that selects by it showed 1,678 of 4,096 pages, so its range is now fetched first. A model tester then found the same in a scan that only reports it. One that also demands present pages, as Wasmtime's does, fetched nothing, [which was wrong](../bugs/pager/a-scan-for-present-pages-missed-remote-ones.md). |
 | Soft-dirty bits | A marker has the bit only while its mapping has, which is until somebody clears them. Markers without it are fetched, and a filled page is soft-dirty. |
 | `mincore`, `move_pages` | They answer as for swap, with or without a marker. |
 | `SEEK_DATA` on shared memory | It needs the file, whose `open` already brings every page back. |

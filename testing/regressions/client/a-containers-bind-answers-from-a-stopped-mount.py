@@ -1,19 +1,10 @@
-# variants: MODE=kill
-"""A container has a bind of a `volume mount`, which is stopped and mounted again. The container then gets old listings, sizes and links.
+# variants: MODE=kill MODE=inner
+"""A container has a bind of a `volume mount`, on which it has opened nothing. The mount is stopped and mounted again. The container must
+not get the old listings, sizes and links.
 
-Promise (docs/storage.md, `volume mount`): after `stop`, "open files and bind mounts then give I/O errors". After a mount's end "only mappings
-and folders that were open" are answered, and while a process has one, new mounts of the volume are refused.
-
-The container is a task of the rack. It has opened nothing on the mount yet, so it does not fail with it and `stop` is not refused. It has
-no folder open there, so the next mount is not refused either. It then lists the folder, and gets what was there before, with status 0.
-
-Cause (read, and borne out by the control): crates/access/files/src/tombstone.rs:21 replaces a dead file system only in the guard's
-own mount namespace. crates/access/files/src/holders.rs:19 does not count a process whose namespace still has it mounted.
-
-MODE=kill kills the mount. CONTROL=1 has the same bind in the host's namespace, where it gives an error."""
+MODE=kill kills the mount. With MODE=inner the container has a mount of its own inside the bind, which must go on working. CONTROL=1 has
+the same bind in the host's namespace."""
 # id: client-10 at 27a980e6
-# expected to fail: A container's bind of a `volume mount` gives old listings and links after `stop` and a new mount. Nothing is refused. Unlike K3, it is a task, with nothing open.
-# loss: wrong answer
 
 import json
 import shutil
@@ -47,6 +38,8 @@ def test():
         config["process"] |= {"terminal": False, "args": ["sleep", "600"]}
         for source, place, access in ("/usr", "/usr", "ro"), (mnt, "/data", "rw"):
             config["mounts"].append({"source": str(source), "destination": place, "type": "bind", "options": ["rbind", "rprivate", access]})
+        if MODE == "inner":
+            config["mounts"].append({"source": "/usr", "destination": "/data/own/usr", "type": "bind", "options": ["rbind", "ro"]})
         (bundle / "config.json").write_text(json.dumps(config))
         if CONTROL:
             sh("mount", "--bind", mnt, bind)
@@ -55,7 +48,7 @@ def test():
             need(rack.launch(*runtime, "run", "--detach", "--bundle", bundle, "box", **quiet).wait(30) == 0, "no container")
 
         try:
-            if MODE:
+            if MODE == "kill":
                 send(rack.task("m")["pid"], signal.SIGKILL)
             elif rack.attempt("stop", "m").returncode:
                 return False, "`stop` was refused"
@@ -65,6 +58,8 @@ def test():
             rack("stop", "m")
             release("v2")
             look = ("sh", "-c", LOOK.format(bind)) if CONTROL else (*runtime, "exec", "box", "sh", "-c", LOOK.format("/data"))
+            if MODE == "inner" and not CONTROL and sh(*runtime, "exec", "box", "ls", "/data/own/usr/bin", check=False).returncode:
+                return True, "the container has lost its own mount"
             found = sh(*look, check=False)
             return "v1" in found.stdout, f"the volume has v2, and the bind gave {found.stdout.split()} {found.stderr.strip()[-40:]!r} with status {found.returncode}"
         finally:

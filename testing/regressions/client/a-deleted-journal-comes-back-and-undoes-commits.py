@@ -1,15 +1,6 @@
-# expected to fail: A crash of the mount or host that holds a `--map` file's PATH can bring back a journal that SQLite had deleted. It then undoes commits that other tasks have made since.
-# loss: lost data
 # variants: MODE=wal
-"""Two tasks commit in turn to one mapped SQLite database, from two folders. A crash of the first's mount loses the second's commit.
-
-Promise (docs/storage.md, `run --map`): while SQLite has a journal beside PATH, tasks that would not see it are refused their locks.
-
-SQLite syncs its journal when it makes it, but not the folder when it deletes it. The second task is let in as soon as the name has
-gone. The first's mount then dies, ext4 recovers with the journal in place, and the first's next read plays it over the later commit.
-
-Cause (read, and borne out by the control): `Journals::lock` in crates/access/files/src/journals.rs reports `Journal::Gone` without
-syncing the folder.
+"""Two tasks commit in turn to one mapped SQLite database, from two folders. SQLite does not sync the folder when it deletes its journal.
+A crash of the first's mount must not bring that journal back, to be played over the second's commit.
 
 MODE=wal uses a write-ahead log. CONTROL=1 syncs the folder after the first commit."""
 

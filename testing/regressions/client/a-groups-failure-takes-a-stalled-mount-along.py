@@ -1,16 +1,8 @@
-"""A group of 40 tasks that use a `volume mount` fails while the mount stalls for 0.25 s. The mount then fails too, with its other users.
-
-Promise (docs/promises.md, promise 7): exactly the tasks that the specification names go down. docs/storage.md lets a mount fail after its host
-has stood still only if a user "may have run for a moment" after its declaration. Here every processor blade keeps its lease, and every
-user is frozen before it is declared dead.
-
-Cause (read, and borne out by the control): crates/access/mount/src/stalls.rs:38 takes `teardown` for the time of a task's notice. It is
-the task's turn to exit, which crates/core/processor/src/fate.rs:87 puts off by up to three seconds when many fail together. From about
-the 25th task on it lies after the lease.
+"""A group of 40 tasks that use a `volume mount` fails while the mount stalls for 0.25 s. Every processor blade keeps its lease, so the mount
+and its other user must live, however late the group's tasks get their turns to exit.
 
 CONTROL=1 has a group of three, with the same stall."""
 # id: client-6 at 27a980e6
-# expected to fail: A mount fails, with its other users, when a large group fails beside its short stall. Unlike K37, no processor blade dies.
 
 import signal
 import time

@@ -1,18 +1,8 @@
-"""Under `run --volume`, a file system that is not grown after `volume resize` stays small in silence, and its program gets ENOSPC.
+"""Under `run --volume`, a file system that is not grown after `volume resize` must say why. Here one page of the added room has been
+written through an export, as a crash during a growth may also leave it.
 
-Promise (docs/snapshots.md, "Growth"): a file system grows at its next mount. If the added room holds data, the mount "leaves them alone,
-and gives the command that discards them".
-
-Here one page of the added room has been written through an export, as a crash during a growth may also leave it. The same silence
-follows when `resize2fs` fails, which version 1.47.0 does for a nearly empty file system that is to grow over 1,024 times, as from
-64 MiB to 100 GiB.
-
-Cause (read, and borne out by the control): crates/access/mount/src/daemon.rs:105 prints the reason on the mount's stderr, which
-crates/access/mount/src/declared.rs:151 has sent to /dev/null.
-
-CONTROL=1 uses `volume mount`, which prints it."""
+CONTROL=1 uses `volume mount`."""
 # id: client-5 at 27a980e6
-# expected to fail: Under `run --volume`, a file system that cannot grow stays small in silence.
 
 from harness import CONTROL, MIB, Rack, main, own_mounts, sh
 from harness.disks import connect

@@ -1,18 +1,8 @@
-"""SQLite on a `--map` file loses a confirmed commit, and shows half a transaction, when two tasks keep the file in clones of one volume.
+"""Two workers have a volume each, cloned from one template, and map the same database at the same path inside it. The first is killed in a
+transaction, and its journal stays on its volume. The second must not be let in without that journal.
 
-Promise (docs/storage.md, `run --map`): while SQLite has a journal beside PATH, tasks that would not see it are refused their locks.
-
-Two workers have a volume each, cloned from one template, and map the same database at the same path inside it. The first is killed in a
-transaction, and its journal stays on its volume. The second is let in without that journal. It reads half of the transaction and commits.
-When the first returns, its journal is rolled back over that commit.
-
-Cause (read, and borne out by the control): crates/access/files/src/journals.rs:47-48 names the place of a journal on a volume by the
-path and ext4's `f_fsid`. That comes from the file system's UUID, which a clone shares with its source.
-
-CONTROL=1 formats the two volumes separately, and the second worker is then refused."""
+CONTROL=1 formats the two volumes separately."""
 # id: client-1 at 27a980e6
-# expected to fail: SQLite on a `--map` file inside a cloned volume reads half a transaction, and loses a commit.
-# loss: lost data
 
 import sqlite3
 import sys

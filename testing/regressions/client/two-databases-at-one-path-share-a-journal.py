@@ -1,19 +1,9 @@
 # variants: MODE=wal
-"""Two tasks map two different SQLite volumes at the same PATH. A query in one replaces its rows with the other's, for good. Nothing fails.
-
-Promise (docs/storage.md, `run --map`): the file is shown "to that task's processes only", and the rack refuses SQLite its locks where its
-journal would be the wrong one. Jobs that each map their own database at one path are plain use of that.
-
-Both keep their journals in the same file beside PATH. While the first is in a transaction, the second finds a journal and no lock on its
-own database, takes it for a crashed writer's, and plays it back.
-
-Cause (read, and borne out by the control): crates/core/control-state/src/journals.rs:35-46 compares a place only with the record of the
-same region. It does not ask whether another region has a journal in that place.
+"""Two tasks map two different SQLite volumes at the same PATH, beside which both would keep their journals. While the first is in a
+transaction, a query in the second must not take that journal for its own.
 
 MODE=wal has both in WAL mode, and the first merely open after a commit. CONTROL=1 gives each task its own path."""
 # id: client-8 at 27a980e6
-# expected to fail: Two tasks map different SQLite volumes at one PATH. A mere `select` in one replaces its rows with the other's, for good.
-# loss: lost data
 
 import sqlite3
 import subprocess

@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, major, minor, statx
 pub enum Holding {
     /// It has mapped a file.
     Pages,
-    /// It has mapped a file, works in a folder, or has one open.
+    /// It has mapped a file, works in a folder, or has one open or as its root.
     PagesOrFolders,
 }
 
@@ -40,5 +40,5 @@ fn has_folder(id: Tid, device: u64) -> bool {
     };
     let descriptors = std::fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten();
     let mut descriptors = descriptors.filter_map(|it| it.file_name().into_string().ok());
-    is_folder("cwd") || descriptors.any(|fd| is_folder(&format!("fd/{fd}")) && is_open(&fd))
+    is_folder("cwd") || is_folder("root") || descriptors.any(|fd| is_folder(&format!("fd/{fd}")) && is_open(&fd))
 }

@@ -4,12 +4,14 @@
 //! It is known by the bytes that it locks. The rack is told the path before a journal can matter, and refuses any other until
 //! there is none.
 
+use crate::journal_files::{JournalFiles, Turn};
 use crate::mount_table::is_volume;
 use fatewire_client::lock::{Action, Lock, Owner};
 use fatewire_client::{Attachment, Error, Refusal, Task};
+use fatewire_wire::RegionId;
 use fatewire_wire::service::{Journal, Need};
-use std::fs::File;
-use std::io::{self, Read};
+use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -25,6 +27,16 @@ const HAS_LOG: (u64, u8) = (19, 2);
 /// The calls that a task makes for its mapped files, beside their reads and writes, take turns at one port.
 pub(crate) static SPARE_PORT: Mutex<()> = Mutex::new(());
 
+/// Where a task runs.
+pub struct Site<'a> {
+    /// The name of its host.
+    pub host: &'a str,
+    /// Tells its cluster from the host's others.
+    pub cluster: &'a [u8],
+    /// The volume whose file system is on a device, if the task uses that.
+    pub volume_on: &'a dyn Fn(u64) -> Option<RegionId>,
+}
+
 /// Makes the lock calls of one mapped file.
 pub(crate) struct Journals {
     task: Task,
@@ -34,56 +46,98 @@ pub(crate) struct Journals {
     place: String,
     /// Who may be changing the file or its journal.
     writer: Option<Owner>,
+    files: JournalFiles,
+    /// Those who have locked the database.
+    turns: BTreeMap<Owner, Turn>,
     complain: Option<fn(&str)>,
 }
 
 impl Journals {
     /// `complain` is given the first refusal.
-    pub fn new(task: &Task, mapping: &Attachment, (host, path): (&str, &Path), complain: fn(&str)) -> io::Result<Self> {
+    pub fn new(
+        task: &Task,
+        mapping: &Attachment,
+        (site, path): (&Site<'_>, &Path),
+        complain: fn(&str),
+    ) -> io::Result<Self> {
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        let folder = path.parent().unwrap_or(&path).canonicalize()?;
-        let path = folder.join(path.file_name().unwrap_or_default());
-        // A volume takes the journal to whichever host mounts it.
-        let place = if is_volume(fatewire_sys::mount::device_number(&folder)?) {
-            format!("{path:?} on the file system {:x}", rustix::fs::statvfs(&folder)?.f_fsid)
+        let (folder, name) = (path.parent().unwrap_or(&path).canonicalize()?, path.file_name().unwrap_or_default());
+        let (path, device) = (folder.join(name), fatewire_sys::mount::device_number(&folder)?);
+        // A volume takes the journal to whichever host mounts it. Its clones have the same file system's id, by which alone earlier
+        // releases named it.
+        let place = if is_volume(device) {
+            let volume =
+                (site.volume_on)(device).ok_or_else(|| io::Error::other("the mount of its folder has ended"))?;
+            format!("{path:?} on the file system {:x} of volume {volume}", rustix::fs::statvfs(&folder)?.f_fsid)
         } else {
-            format!("{path:?} on the host {host}")
+            format!("{path:?} on the host {}", site.host)
         };
-        Ok(Self { task: task.clone(), mapping: mapping.clone(), path, place, writer: None, complain: Some(complain) })
+        let volume = fatewire_wire::encode(&(site.cluster, task.rack(), mapping.region));
+        let files = JournalFiles::new(&folder, name.into(), &volume)?;
+        let (task, mapping, turns) = (task.clone(), mapping.clone(), BTreeMap::new());
+        Ok(Self { task, mapping, path, place, writer: None, files, turns, complain: Some(complain) })
     }
 
     /// See [`Task::lock`].
     pub fn lock(&mut self, action: Action, lock: Lock) -> Result<Option<Lock>, Error> {
         let gives_way = action == Action::Release || action == Action::Take && !lock.is_exclusive;
-        let covers = [LOCKED, RESERVED].iter().any(|(first, last)| lock.first <= *first && *last <= lock.last);
-        if self.writer.take_if(|it| *it == lock.owner && gives_way && covers).is_some() && !self.has_journal() {
+        let covers = |(first, last): &(u64, u64)| lock.first <= *first && *last <= lock.last;
+        let ends_writing = gives_way && [LOCKED, RESERVED].iter().any(covers);
+        if self.writer.take_if(|it| *it == lock.owner && ends_writing).is_some() && self.files.are_gone() {
             // After an error the rack refuses other paths for longer than it has to.
             let _ = self.note(Journal::Gone);
         }
-        let rival = self.task.lock(&self.mapping, action, lock)?;
-        if rival.is_none() && action == Action::Take && [LOCKED, RESERVED].contains(&(lock.first, lock.last)) {
-            self.admit(lock).inspect_err(|_| drop(self.task.lock(&self.mapping, Action::Release, lock)))?;
+        if action == Action::Release && covers(&LOCKED) {
+            self.turns.remove(&lock.owner);
         }
-        Ok(rival)
+        let rival = self.task.lock(&self.mapping, action, lock)?;
+        if rival.is_some() || action != Action::Take || ![LOCKED, RESERVED].contains(&(lock.first, lock.last)) {
+            return Ok(rival);
+        }
+        match self.admit(lock) {
+            Ok(true) => Ok(None),
+            refused => {
+                if let Err(Error::Refused(Refusal::Invalid(why))) = &refused {
+                    self.explain(why);
+                }
+                // SQLite goes on with the shared lock that it had, unless the error ends its transaction.
+                let had_lock = covers(&LOCKED) && self.turns.contains_key(&lock.owner) && refused.is_ok();
+                let undo = if had_lock { Action::Take } else { Action::Release };
+                drop(self.task.lock(&self.mapping, undo, Lock { is_exclusive: false, ..lock }));
+                refused.map(|_| Some(Lock { is_exclusive: true, pid: 0, ..lock }))
+            }
+        }
     }
 
-    fn admit(&mut self, lock: Lock) -> Result<(), Error> {
-        let noted = self.note(match (lock.first, lock.last) {
+    /// Returns false if the database of another volume is in use at the same path.
+    fn admit(&mut self, lock: Lock) -> Result<bool, Error> {
+        let journal = match (lock.first, lock.last) {
             _ if self.mapping.is_read_only => Journal::Read,
             RESERVED => Journal::Begun,
             _ if lock.is_exclusive || self.has_log()? => Journal::Kept,
             _ => Journal::Read,
-        });
-        if let Err(Error::Refused(Refusal::Invalid(why))) = &noted
-            && let Some(complain) = self.complain.take()
-        {
+        };
+        let (writes, earlier) = (journal != Journal::Read, self.turns.get(&lock.owner));
+        let turn = self.files.take_turn(writes, earlier.is_some_and(|it| it.writes || !writes));
+        let unusable = |error| Error::Refused(Refusal::Invalid(format!("its folder cannot be locked: {error}")));
+        let Some(turn) = turn.map_err(unusable)? else {
+            self.explain("SQLite is busy with another volume at that path, and they would share a journal; give each its own path");
+            return Ok(false);
+        };
+        self.note(journal)?;
+        self.turns.insert(lock.owner, turn);
+        self.writer = lock.is_exclusive.then_some(lock.owner).or(self.writer);
+        Ok(true)
+    }
+
+    fn explain(&mut self, why: &str) {
+        if let Some(complain) = self.complain.take() {
             let line = format!("task {} may not lock {:?}: {why}", self.task.name(), self.path);
             // Printing blocks if the program has filled the pipe, and the program must not end before its cause is out.
             let (printed, wait) = std::sync::mpsc::channel::<()>();
             let _ = std::thread::Builder::new().spawn(move || (complain(&line), drop(printed)));
             let _ = wait.recv_timeout(std::time::Duration::from_secs(1));
         }
-        noted.map(|()| self.writer = lock.is_exclusive.then_some(lock.owner).or(self.writer))
     }
 
     fn note(&self, journal: Journal) -> Result<(), Error> {
@@ -93,15 +147,5 @@ impl Journals {
     fn has_log(&self) -> Result<bool, Error> {
         let (_turn, mut mode) = (SPARE_PORT.lock().expect("a panic ends the process"), [0]);
         self.task.port()?.read(&self.mapping, HAS_LOG.0, &mut mode).map(|()| mode == [HAS_LOG.1])
-    }
-
-    /// SQLite has finished with a journal that it has removed or emptied, or whose first byte is zero.
-    fn has_journal(&self) -> bool {
-        let beside = |suffix| PathBuf::from_iter([[self.path.as_os_str(), suffix].join("".as_ref())]);
-        let mut first = [0];
-        let is_hot = File::open(beside("-journal".as_ref()))
-            .and_then(|mut journal| journal.read(&mut first))
-            .map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |_| first != [0]);
-        is_hot || beside("-wal".as_ref()).try_exists().unwrap_or(true)
     }
 }

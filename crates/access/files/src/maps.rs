@@ -1,7 +1,7 @@
 //! `run --map`: files that only one task's programs see.
 
 use crate::fuse::{THREADS_PER_FILE, Users, show};
-use crate::journals::{Journals, SPARE_PORT};
+use crate::journals::{Journals, SPARE_PORT, Site};
 use crate::{Error, Namespace, Remote};
 use fatewire_client::Task;
 use fatewire_sys::mount::{device_number, stat_in_child};
@@ -79,11 +79,17 @@ impl Maps {
     }
 
     /// Shows the files in the task's `namespace`, and serves them on threads of their own until the process ends.
-    /// `complain` is told why a program of the task on `host` is refused a lock.
-    pub fn show(&self, task: &Task, namespace: &Namespace, host: &str, complain: fn(&str)) -> Result<Shown, Error> {
+    /// `complain` is told why a program of the task is refused a lock.
+    pub fn show(
+        &self,
+        task: &Task,
+        namespace: &Namespace,
+        site: &Site<'_>,
+        complain: fn(&str),
+    ) -> Result<Shown, Error> {
         let mut devices = Vec::new();
         for ((map, mapping), number) in self.0.iter().zip(task.maps()).zip(1..) {
-            let journals = Journals::new(task, mapping, (host, &map.path), complain);
+            let journals = Journals::new(task, mapping, (site, &map.path), complain);
             let mut journals = journals.map_err(|error| Error::Path(map.path.clone(), error))?;
             let arbiter = Box::new(move |action, lock| journals.lock(action, lock));
             show(Remote::new(task, mapping), &map.path, Users::Programs(arbiter))?;

@@ -113,14 +113,7 @@ impl MountPoint {
 
     /// Makes in `mount` the folders that lead to the mounts inside this one, with the same permissions.
     pub(crate) fn copy_folders(&self, mount: &OwnedFd) -> Result<(), Error> {
-        for inner in self.mounts_inside()? {
-            for path in inner.path.ancestors().skip(1).take_while(|it| it.starts_with(&self.path)) {
-                let open = |top| folder::open_entry_below(top, &self.path, path, Some(FileType::Directory));
-                let (old, new) = (open(&self.folder)?, open(mount)?);
-                permissions::copy(&old, &new).map_err(|error| Error::Carry(inner.path.clone(), error))?;
-            }
-        }
-        Ok(())
+        self.mounts_inside()?.iter().try_for_each(|inner| copy_route(&self.path, &inner.path, (&self.folder, mount)))
     }
 
     /// Attaches a mount. It goes under a dead one, which is then unmounted, so that the folder is never uncovered.
@@ -180,6 +173,15 @@ impl MountPoint {
         };
         find().map_err(|error| Error::Path(self.path.clone(), error))
     }
+}
+
+/// Makes in the `new` file system for the folder `top` those folders of the `old` one that lead to `inner`, with the same permissions.
+pub(crate) fn copy_route(top: &Path, inner: &Path, (old, new): (&OwnedFd, &OwnedFd)) -> Result<(), Error> {
+    for path in inner.ancestors().skip(1).take_while(|it| it.starts_with(top)) {
+        let open = |root| folder::open_entry_below(root, top, path, Some(FileType::Directory));
+        permissions::copy(&open(old)?, &open(new)?).map_err(|error| Error::Carry(inner.into(), error))?;
+    }
+    Ok(())
 }
 
 /// The mount `id`, and those through which a path leads to it.

@@ -77,6 +77,8 @@ pub(crate) struct Mount {
     device: Arc<Remote>,
     image: Image,
     pub guard: Guard,
+    /// Why it has not grown with its volume.
+    pub warning: Option<String>,
 }
 
 impl Mount {
@@ -97,14 +99,15 @@ impl Mount {
         let format = needs_format(&*Remote::new(task, volume))?;
         let device = Remote::without_deadline(task, volume);
         watch_for_fence(task.clone(), device.clone())?;
+        let mut warning = None;
         if !format {
             settle_growth(&device)?;
             repair(&device)?;
             match grow(&device) {
                 Err(Error::Device(error)) => return Err(error.into()),
-                Err(error) => {
-                    fatewire_cluster::cli::complain(&format!("the file system of {name} keeps its old size: {error}"))
-                }
+                Err(error) => fatewire_cluster::cli::complain(
+                    warning.insert(format!("the file system of {name} keeps its old size: {error}")),
+                ),
                 Ok(()) => {}
             }
         }
@@ -121,12 +124,12 @@ impl Mount {
         if folder.is_some() {
             watch_for_stalls(task, &device, &guard.users)?;
         }
-        Ok(Self { task: task.clone(), events, device, image, guard })
+        Ok(Self { task: task.clone(), events, device, image, guard, warning })
     }
 
     /// Serves until the task ends, the file system is unmounted or `end` can be read, and then writes what is cached.
     pub fn serve(self, is_service: bool, end: BorrowedFd<'_>) -> anyhow::Result<()> {
-        let Self { task, mut events, device, image, mut guard } = self;
+        let Self { task, mut events, device, image, mut guard, .. } = self;
         fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
         let mut is_over = false;
         let is_stopped = loop {

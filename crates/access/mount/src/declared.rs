@@ -14,8 +14,8 @@ use fatewire_client::{Cause, Event, Task};
 use fatewire_cluster::cli::complain;
 use fatewire_config::Config;
 use fatewire_files::Namespace;
-use fatewire_wire::TaskId;
 use fatewire_wire::service::{self, Need};
+use fatewire_wire::{RegionId, TaskId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufRead, BufReader, PipeWriter};
@@ -39,6 +39,9 @@ const PATIENCE: Duration = Duration::from_secs(3);
 struct Ready {
     task: TaskId,
     source: PathBuf,
+    volume: RegionId,
+    /// What the program's user should be told.
+    warning: Option<String>,
 }
 
 /// The entry point of a mount's process. `open` admits its task.
@@ -63,7 +66,8 @@ pub fn serve(
         Ok(started) => started,
         Err(error) => return Ok(send(io::stdout(), &Err::<Ready, _>(describe(error)))?),
     };
-    let ready = Ready { task: task.admission().task, source: mount.guard.source.clone() };
+    let (source, warning) = (mount.guard.source.clone(), mount.warning.clone());
+    let ready = Ready { task: task.admission().task, source, volume: task.maps()[0].region, warning };
     // If `run` has gone, stdin says so too.
     let _ = send(io::stdout(), &Ok::<_, String>(ready));
     // A close would wait for a processor blade that is paused, and keep the service's next attempt waiting too.
@@ -81,6 +85,8 @@ pub struct Volumes(Vec<Keeper>);
 /// `run`'s side of one mount.
 struct Keeper {
     volume: String,
+    /// The device of its file system and the id of its volume, once it is in place.
+    mounted: Option<(u64, RegionId)>,
     stdin: Arc<PipeWriter>,
     end: Receiver<Result<(), String>>,
 }
@@ -106,9 +112,11 @@ impl Volumes {
             self.0.push(keeper);
             answers.push(answer);
         }
-        for (service::Mount { volume, path }, answer) in volumes.into_iter().zip(answers) {
-            let attach = || -> anyhow::Result<()> {
+        for ((service::Mount { volume, path }, answer), keeper) in volumes.into_iter().zip(answers).zip(&mut self.0) {
+            let mut attach = || -> anyhow::Result<()> {
                 let ready = await_answer(task, &format!("{volume} to be mounted"), &answer, false)?;
+                ready.warning.iter().for_each(|it| complain(it));
+                keeper.mounted = Some((fatewire_sys::mount::device_number(&ready.source)?, ready.volume));
                 namespace.attach(&ready.source, path.as_ref(), volume)?;
                 Ok(users::record(task, &Need::Declared(ready.task))?)
             };
@@ -117,11 +125,17 @@ impl Volumes {
         Ok(())
     }
 
+    /// The volume whose file system is on `device`.
+    pub fn volume_on(&self, device: u64) -> Option<RegionId> {
+        self.0.iter().filter_map(|it| it.mounted).find(|(its, _)| *its == device).map(|(_, volume)| volume)
+    }
+
     /// Writes what is cached, and ends the mounts. It returns the cause if that has failed for one.
     ///
     /// If the task has failed, it waits only for a moment, unless it `outwaits_failure`.
     pub fn release(self, task: &Task, outwaits_failure: bool) -> Result<(), String> {
-        let ends: Vec<_> = self.0.into_iter().map(|Keeper { volume, end, stdin }| (volume, end, drop(stdin))).collect();
+        let ends: Vec<_> =
+            self.0.into_iter().map(|Keeper { volume, end, stdin, .. }| (volume, end, drop(stdin))).collect();
         let outcomes = ends.iter().map(|(volume, end, ())| {
             await_answer(task, &format!("{volume} to be written"), end, outwaits_failure)
                 .map_err(|error| failure(volume, &error))
@@ -157,7 +171,7 @@ impl Keeper {
             command.env_remove("TMPDIR");
         }
         let ((tell_start, start), (tell_end, end)) = (mpsc::channel(), mpsc::channel());
-        let keeper = Self { volume: volume.into(), stdin: Arc::new(stdin), end };
+        let keeper = Self { volume: volume.into(), mounted: None, stdin: Arc::new(stdin), end };
         let (task, namespace, volume) = (task.clone(), namespace.clone(), keeper.volume.clone());
         let is_wanted: Weak<_> = Arc::downgrade(&keeper.stdin);
         let follow = move || {

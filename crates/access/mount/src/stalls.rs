@@ -35,7 +35,7 @@ pub fn judge(page: &ControlPage, began: Time, now: Time) -> Fate {
         _ if lease + GAP_MAX < began => Fate::Harmless,
         State::Ended => Fate::Harmless,
         // A blade that has its lease freezes a task before that is declared dead.
-        State::Failed if page.teardown() <= lease => Fate::Harmless,
+        State::Failed if page.notice() <= lease => Fate::Harmless,
         State::Failed => Fate::Late,
         _ if now < lease => Fate::Harmless,
         _ => Fate::Unknown,

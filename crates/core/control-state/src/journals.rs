@@ -13,6 +13,11 @@ use std::collections::BTreeMap;
 /// The longest name of a journal's place.
 const PLACE_BYTES_MAX: usize = 8192;
 
+/// Whether a `recorded` place is `place`. Earlier releases left out the id of the volume that holds it.
+fn is_at(recorded: &str, place: &str) -> bool {
+    place.strip_prefix(recorded).is_some_and(|rest| rest.is_empty() || rest.starts_with(" of volume "))
+}
+
 fn concerns(row: &CutRow, region: RegionId) -> bool {
     !row.is_refused() && row.volumes().any(|it| it.source == region && !it.request.ignores_journal)
 }
@@ -34,7 +39,7 @@ impl Rack {
         let (journals, regions) = (&mut self.state.journals, &self.state.regions);
         match (journals.get(&region), journal) {
             (Some((_, Journal::Begun)), Journal::Read) => {}
-            (Some((other, _)), _) if *other != place => {
+            (Some((other, _)), _) if !is_at(other, &place) => {
                 return invalid(format!(
                     "SQLite may keep part of that database in a journal beside {other}; map it there, or first run \
                      `begin exclusive; commit` on it there. With --volume the journal stays with its database"

@@ -98,7 +98,7 @@ impl<H: Host> Processor<H> {
         if let Some(shutdown) = self.shutdown.as_mut().filter(|_| task.obeyed_stop()) {
             shutdown.note_kill(&task.name, &format!("it failed while it was stopping: {cause}"));
         }
-        task.control_page.set_teardown(teardown);
+        task.control_page.set_notice(now, teardown);
         task.control_page.fail(&cause);
         self.notified.extend([&task.name, " "]);
         task.stage = Stage::Failed(cause);

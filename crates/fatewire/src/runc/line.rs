@@ -1,7 +1,7 @@
 //! Reads the few parts of runc's command line that bear on a container's task. The rest is runc's to judge.
 //!
 //! An unknown option may take a value, which would then pass for the verb or the id, and runc would run a container that is no
-//! task. So such a line is refused, as is an unknown verb.
+//! task. So such a line is refused, as is an unknown verb. One that is written with its value, as `--name=value`, is passed on.
 
 use anyhow::bail;
 use std::ffi::{OsStr, OsString};
@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
 /// The names of options. Those that take a value end in an equals sign.
-const GLOBAL_OPTIONS: &str = "debug systemd-cgroup version v log= log-format= root= criu= rootless=";
+const GLOBAL_OPTIONS: &str = "debug systemd-cgroup version v log= log-format= root= criu= rootless= cgroup-manager=";
 /// The verbs that bear on a task, and all their options.
 const READ_VERBS: &str = "create run exec kill delete pause";
 const VERB_OPTIONS: &str = "bundle= b= console-socket= pidfd-socket= pid-file= preserve-fds= no-pivot no-new-keyring detach d \
@@ -66,8 +66,8 @@ impl Line {
         let name = String::from_utf8_lossy(halves.next().unwrap_or_default());
         let known = if self.operands.is_empty() { GLOBAL_OPTIONS } else { VERB_OPTIONS };
         let takes_value = lists(known, &format!("{name}="));
-        if !takes_value && !lists(known, &name) && !lists("help h", &name) {
-            bail!("fatewire-runc does not know the option --{name}");
+        if !takes_value && !lists(known, &name) && !lists("help h", &name) && !option.contains(&b'=') {
+            bail!("fatewire-runc does not know the option --{name}; write it as --{name}=VALUE, or --{name}=true");
         }
         let next = || Some(takes_value.then(|| unread.next())??.as_os_str());
         let value = halves.next().map(OsStr::from_bytes).or_else(next).unwrap_or("true".as_ref());
@@ -140,6 +140,12 @@ mod tests {
         assert_eq!(line.value(&["log"]), Some("/a=b".as_ref()));
         assert!(line.has(&["no-pivot"]) && !line.has(&["detach", "d"]));
         assert_eq!(line.words(&["-x".into()])[5..8], ["create", "-x", "-b"]);
+    }
+
+    #[test]
+    fn a_newer_option_is_passed_on_if_its_value_is_plain_to_see() {
+        let line = parse("--cgroup-manager cgroupfs --newer=run create --newest=1 box");
+        assert_eq!((line.verb(), line.operand(1), line.words(&[]).len()), ("create", Some("box"), 7));
     }
 
     #[test]

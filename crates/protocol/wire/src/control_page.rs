@@ -34,6 +34,7 @@ const LEASE: usize = 2;
 const FLAGS: usize = 3;
 const CELLS_USED: usize = 4;
 const TEARDOWN: usize = 5;
+const NOTICE: usize = 6;
 const GAUGES: usize = 8;
 const SHORTAGE: usize = 14;
 const PAGING: usize = 16;
@@ -289,9 +290,15 @@ impl ControlPage {
         Time(self.word(TEARDOWN).load(SeqCst))
     }
 
-    /// Sets [`ControlPage::teardown`]. Call this before [`ControlPage::fail`].
-    pub fn set_teardown(&self, at: Time) {
-        self.word(TEARDOWN).store(at.0, SeqCst);
+    /// When the processor blade delivered the task's failure notice, if it has.
+    pub fn notice(&self) -> Time {
+        Time(self.word(NOTICE).load(SeqCst))
+    }
+
+    /// Sets [`ControlPage::notice`] and [`ControlPage::teardown`]. Call this before [`ControlPage::fail`].
+    pub fn set_notice(&self, now: Time, teardown: Time) {
+        self.word(NOTICE).store(now.0, SeqCst);
+        self.word(TEARDOWN).store(teardown.0, SeqCst);
     }
 
     /// Whether `fatewire stop` has asked the task to end.

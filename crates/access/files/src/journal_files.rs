@@ -1,0 +1,120 @@
+//! The files that SQLite keeps beside a mapped database, which tasks that map other volumes at the same path would share.
+//!
+//! Such tasks take turns, by shared locks on bytes of the folder. The bytes name the file, the kind of use and the volume, so they
+//! work across racks and clusters, and end with their process.
+
+use nix::fcntl::{FcntlArg, fcntl};
+use rustix::fs::{Mode, OFlags, openat};
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The bits of a byte's offset that name the volume. The next says whether it writes, and the rest name the file.
+const VOLUME_BITS: u32 = 40;
+
+/// The surroundings of one mapped file.
+pub(crate) struct JournalFiles {
+    folder: OwnedFd,
+    name: OsString,
+    volume: i64,
+}
+
+/// Keeps the databases of other volumes from the path until it is dropped: all of them if it `writes`, and else their writers.
+pub(crate) struct Turn {
+    _locked: Option<File>,
+    pub writes: bool,
+}
+
+impl JournalFiles {
+    /// `volume` tells the mapped volume from every other that this host could map.
+    pub fn new(folder: &Path, name: OsString, volume: &[u8]) -> io::Result<Self> {
+        let volume = (xxh3_64(volume) >> (64 - VOLUME_BITS)).cast_signed();
+        Ok(Self { folder: crate::namespace::open_path(folder)?, name, volume })
+    }
+
+    /// Returns `None` if it is another volume's turn. That is not asked if the caller `has_as_much` already.
+    pub fn take_turn(&self, writes: bool, has_as_much: bool) -> io::Result<Option<Turn>> {
+        let folder = match self.open_folder() {
+            // Such a user still cannot read a journal that the rack does not know.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied && !writes => {
+                return Ok(Some(Turn { _locked: None, writes }));
+            }
+            other => other?,
+        };
+        let readers = (xxh3_64(self.name.as_encoded_bytes()) >> (VOLUME_BITS + 3) << (VOLUME_BITS + 1)).cast_signed();
+        let writers = readers + (1 << VOLUME_BITS);
+        let own = self.volume + if writes { writers } else { readers };
+        fcntl(&folder, FcntlArg::F_OFD_SETLK(&lock(libc::F_RDLCK, own..own + 1)))?;
+        for first in [Some(writers), writes.then_some(readers)].into_iter().flatten().filter(|_| !has_as_much) {
+            for others in [first..first + self.volume, first + self.volume + 1..first + (1 << VOLUME_BITS)] {
+                let mut found = lock(libc::F_WRLCK, others);
+                if found.l_len > 0 {
+                    fcntl(&folder, FcntlArg::F_OFD_GETLK(&mut found))?;
+                    if i32::from(found.l_type) != libc::F_UNLCK {
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+        Ok(Some(Turn { _locked: Some(folder), writes }))
+    }
+
+    /// Whether SQLite would play a journal or a log into the database. It has finished with one that it has removed or emptied, or
+    /// whose first byte is zero.
+    pub fn are_hot(&self) -> bool {
+        ["-journal", "-wal"].into_iter().any(|suffix| {
+            let mut first = [0];
+            let read = self.open(suffix).and_then(|file| file.map(|mut it| it.read(&mut first)).transpose());
+            read.is_err() || first != [0]
+        })
+    }
+
+    /// Whether SQLite has finished with its journal and has no log, even after a crash of their file system.
+    pub fn are_gone(&self) -> bool {
+        let sync = || {
+            self.open("-journal")?.iter().try_for_each(File::sync_all)?;
+            self.open_folder()?.sync_all()
+        };
+        !self.are_hot() && matches!(self.open("-wal"), Ok(None)) && sync().is_ok()
+    }
+
+    fn open_folder(&self) -> io::Result<File> {
+        Ok(openat(&self.folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
+
+    fn open(&self, suffix: &str) -> io::Result<Option<File>> {
+        let name = [self.name.as_os_str(), suffix.as_ref()].join("".as_ref());
+        match openat(&self.folder, name, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
+            Err(rustix::io::Errno::NOENT) => Ok(None),
+            file => Ok(Some(file?.into())),
+        }
+    }
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "the kinds of lock are small numbers")]
+fn lock(kind: i32, bytes: Range<i64>) -> libc::flock {
+    libc::flock { l_type: kind as i16, l_whence: 0, l_start: bytes.start, l_len: bytes.end - bytes.start, l_pid: 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_writer_shares_its_path_only_with_its_own_volume() {
+        let folder = tempfile::tempdir().unwrap();
+        let take = |name: &str, volume: &[u8], writes| {
+            JournalFiles::new(folder.path(), name.into(), volume).unwrap().take_turn(writes, false).unwrap()
+        };
+        let reader = take("db", b"a", false).unwrap();
+        assert!(take("db", b"b", false).is_some() && take("db", b"b", true).is_none());
+        let writer = take("db", b"a", true).unwrap();
+        assert!(take("db", b"b", false).is_none() && take("other", b"b", true).is_some());
+        drop((reader, writer));
+        assert!(take("db", b"b", true).is_some());
+    }
+}
