@@ -1,0 +1,44 @@
+"""A volume that `volume resize` has grown must still give its data.
+
+Promise: a resize "adds room, which reads as zeros", and "a volume cannot shrink" (docs/snapshots.md).
+
+Each growth adds extents, and a spread volume gets one for each pipeline. Past some thousands the rack still takes the resize, and
+calls the volume `healthy`. But no task can map it, so nothing reaches its data again. `backup` then fails, and saves no tenant.
+
+Here it grows to 128 TiB at once, on blades of that size. In MODE=steps a spread one grows to a few GiB in small steps.
+
+Cause (read): `check_size` (crates/core/processor/src/calls.rs) refuses a mapping whose extents do not fit in one packet, and
+`grow_volume` (crates/core/control-state/src/regions.rs) knows no such bound. Nor does `volume create`.
+
+CONTROL=1 grows it a tenth as much."""
+# expected to fail: A volume that is resized to some thousands of extents, by its size or by many small steps, can never be mapped again, and every backup of its rack fails.
+# loss: lost data
+# variants: MODE=steps
+
+from harness import CONTROL, MIB, MODE, Rack, main, say
+from harness.disks import connect
+
+SHARE = 10 if CONTROL else 1
+SIZES = [(64 + 32 * nth) * MIB for nth in range(1, 340 // SHARE)] if MODE else [(128 << 40) // SHARE]
+SHAPE = ("--pipelines", 32) if MODE else ("--blade-size", "256TiB")
+
+
+def test():
+    with Rack("--processors", 1, "--memory", 2, "--storage", 2, *SHAPE) as rack:
+        rack("volume", "create", "v", "--size", "64MiB", *(["--spread"] if MODE else []))
+        disk = connect(rack.export("v", "--name", "writer")[0])
+        disk.pwrite(b"kept", 0)
+        del disk
+        rack("stop", "writer")
+        for size in SIZES:
+            if rack.attempt("volume", "resize", "v", "--size", size).returncode:
+                break
+        volume = rack.volume("v")
+        say(volume["state"], volume["bytes"], "bytes in", len(volume["extents"]), "extents")
+        done = rack.attempt("run", "--local", "16MiB", "--map", "v:file", "--", "head", "-c4", "file", cwd=rack.root)
+        if done.returncode and not MODE:
+            say("backup:", rack.attempt("backup", rack.root / "saved").stderr.strip())
+        return done.stdout != "kept", f"reading it gave {done.returncode}: {(done.stdout + done.stderr).strip()}"
+
+
+main(test)
