@@ -107,12 +107,6 @@ impl FileSystem {
         }
     }
 
-    /// Has the kernel refuse what the file system, which has been shut down, would still answer from its cache. Only `fstat` and
-    /// mapped pages are left.
-    pub fn bar(self) -> io::Result<fatewire_gate::Bar> {
-        fatewire_gate::Bar::new(self.disk_sequence)
-    }
-
     /// Whether ext4 has found an error since the last check. Unlike the other calls, this one never waits for the image.
     pub fn has_errors(self) -> bool {
         read_number(format!("/sys/fs/ext4/loop{}/errors_count", self.loop_number)).is_some_and(|count| count > 0)

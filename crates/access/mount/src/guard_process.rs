@@ -107,12 +107,7 @@ enum Job {
     /// Shut down the file system of a guard that has died
     Fail { file_system: String },
     /// Shut down the file system of an entry that no guard has locked. Stdin holds its lock
-    FailOrphan {
-        entry: PathBuf,
-        /// Then bar it until it has gone
-        #[arg(long)]
-        stay: bool,
-    },
+    FailOrphan { entry: PathBuf },
     /// Say who would get old data from a dead mount if its volume were written, if anybody would
     Holders { cluster: PathBuf, number: u16, owner: String, volume: String },
 }
@@ -131,7 +126,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Job::Hold { disk } => hold(&disk).map_err(Into::into),
         Job::Fail { file_system } => serde_json::from_str::<FileSystem>(&file_system)?.fail().map_err(Into::into),
-        Job::FailOrphan { entry, stay } => register::fail_orphan(&entry, stay).map_err(Into::into),
+        Job::FailOrphan { entry } => register::fail_orphan(&entry).map_err(Into::into),
         Job::Holders { cluster, number, owner, volume } => {
             let found = register::refuse_held(&Folder::at(&cluster)?, RackId(number), (&owner, &volume));
             return Ok(found.or_else(|why| write!(io::stdout(), "{why}"))?);

@@ -21,12 +21,6 @@ use std::time::{Duration, Instant};
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(5);
 /// How long a volume's next user waits for the processes that are dying with its last mount.
 const HOLDER_WAIT: Duration = Duration::from_secs(2);
-/// How long it leaves that to a processor blade, which also bars what remains.
-const BLADE_WAIT: Duration = Duration::from_millis(500);
-/// How often a barred file system is looked for.
-const BAR_POLL: Duration = Duration::from_millis(200);
-/// The mode of an entry whose file system has been shut down and buried, and is still kept by something.
-const BURIED: u32 = 0o400;
 const REMAINS: &str = "remains";
 const POLL: Duration = Duration::from_millis(5);
 
@@ -83,12 +77,10 @@ impl Record {
     }
 }
 
-/// A guard's entry. Dropping it says that its file system has been shut down. If something still keeps that, the entry stays
-/// for a processor blade to [bar](fail_orphan) it.
+/// A guard's entry. Dropping it says that its file system has been dealt with.
 pub struct Entry {
     path: PathBuf,
-    lock: File,
-    file_system: FileSystem,
+    _lock: File,
 }
 
 impl Entry {
@@ -104,7 +96,7 @@ impl Entry {
         draft.write_all(&serde_json::to_vec(&Record { origin, site, server, file_system })?)?;
         draft.as_file().lock()?;
         let path = cluster.mount_entry(rand::random());
-        let entry = Self { lock: draft.persist(&path)?, path, file_system };
+        let entry = Self { _lock: draft.persist(&path)?, path };
         fatewire_sys::folder::create(&remains, 0o700)?;
         let second_name = remains.join(entry.path.file_name().unwrap_or_default()).with_extension(REMAINS);
         fs::hard_link(&entry.path, second_name).map(|()| entry)
@@ -113,25 +105,14 @@ impl Entry {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        if !self.file_system.exists() || rustix::fs::fchmod(&self.lock, BURIED.into()).is_err() {
-            let _ = fs::remove_file(&self.path);
-        }
+        let _ = fs::remove_file(&self.path);
     }
 }
 
 /// Shuts down the file system of an entry whose guard has gone, and removes the entry. The caller has locked it.
-///
-/// If it `stays`, it then bars the file system for as long as anything keeps that, such as an open folder or an overlay.
-pub fn fail_orphan(path: &Path, stays: bool) -> io::Result<()> {
-    let entry = File::open(path)?;
-    let Some(Record { file_system, .. }) = Record::read(&entry) else { return fs::remove_file(path) };
-    let failed = if entry.metadata()?.mode() & 0o777 == BURIED { Ok(()) } else { file_system.fail() };
-    let bar = (stays && file_system.exists()).then(|| file_system.bar()).transpose();
-    fs::remove_file(path)?;
-    while matches!(bar, Ok(Some(_))) && file_system.exists() {
-        std::thread::sleep(BAR_POLL);
-    }
-    failed.map_err(io::Error::other).and(bar.map(drop))
+pub fn fail_orphan(path: &Path) -> io::Result<()> {
+    let failed = Record::read(&File::open(path)?).map_or(Ok(()), |record| record.file_system.fail());
+    fs::remove_file(path).and(failed.map_err(io::Error::other))
 }
 
 /// The volume of this cluster whose file system is on `device`, with its rack. Only root can tell.
@@ -149,7 +130,7 @@ pub fn volume_on(cluster: &Folder, device: u64) -> io::Result<Option<(RackId, Re
 /// Gives the dead mounts of a volume, and those on a folder, a few seconds to stop answering. The caller's task must have
 /// been admitted, which shows that no earlier mount of the volume is alive.
 pub fn await_predecessors(cluster: &Folder, site: &Site) {
-    let began = Instant::now();
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
     for path in cluster.mount_entries() {
         let Some((record, entry)) = File::open(&path).ok().and_then(|it| Some((Record::read(&it)?, it))) else {
             continue;
@@ -159,8 +140,8 @@ pub fn await_predecessors(cluster: &Folder, site: &Site) {
             continue;
         }
         let mut helper = None;
-        while path.exists() && began.elapsed() < PREDECESSOR_WAIT {
-            if helper.is_none() && began.elapsed() > BLADE_WAIT && entry.try_lock().is_ok() {
+        while path.exists() && Instant::now() < deadline {
+            if helper.is_none() && entry.try_lock().is_ok() {
                 let (mut command, lock) = (crate::guard::command("fail-orphan"), entry.try_clone());
                 helper = Some(lock.and_then(|lock| command.arg(&path).stdin(lock).spawn()));
             }

@@ -13,9 +13,6 @@ pub struct Kernel {
     pub release_thread: i32,
     pub send_signal: i32,
     pub queue_work: i32,
-    /// The security hooks before a lookup or an open, and before a read or a listing.
-    pub may_use_inode: Option<i32>,
-    pub may_use_file: Option<i32>,
     /// One of those that it lacks. Only the gate needs them.
     missing: Option<&'static str>,
 
@@ -66,8 +63,6 @@ pub struct Kernel {
     /// In `inode`, and in its superblock.
     pub file_system: i32,
     pub magic: i32,
-    /// The pointers that lead from a superblock to its disk, and that disk's sequence number.
-    pub to_disk_sequence: [i32; 3],
     /// In `socket`, and in its operations.
     pub operations: i32,
     pub family: i32,
@@ -83,7 +78,7 @@ impl Readable for Bytes {
     }
 }
 
-pub fn lacks(what: &str) -> io::Error {
+fn lacks(what: &str) -> io::Error {
     io::Error::other(format!("this kernel has no {what}"))
 }
 
@@ -126,8 +121,6 @@ impl Kernel {
             release_thread: function("bpf_task_release"),
             send_signal: function("bpf_send_signal_task"),
             queue_work: function("bpf_task_work_schedule_resume"),
-            may_use_inode: types.id_of("bpf_lsm_inode_permission").map(u32::cast_signed),
-            may_use_file: types.id_of("bpf_lsm_file_permission").map(u32::cast_signed),
             missing,
             parent: field("task_struct", "real_parent")?,
             flags: field("task_struct", "flags")?,
@@ -162,11 +155,6 @@ impl Kernel {
             inode_number: field("inode", "i_ino")?,
             file_system: field("inode", "i_sb")?,
             magic: field("super_block", "s_magic")?,
-            to_disk_sequence: [
-                field("super_block", "s_bdev")?,
-                field("block_device", "bd_disk")?,
-                field("gendisk", "diskseq")?,
-            ],
             operations: field("socket", "ops")?,
             family: field("proto_ops", "family")?,
         })

@@ -15,7 +15,6 @@
 //!
 //! Threads that are traced instead have the [`Lookout`], whose programs never sleep, and so run on older kernels too.
 
-mod bar;
 pub mod calls;
 mod installed;
 mod kernel;
@@ -30,7 +29,6 @@ mod protocol;
 mod steering;
 mod tally;
 
-pub use bar::Bar;
 pub use lookout::{Lookout, Unfinished};
 pub use machine::Gate;
 pub use pagers::Pagers;

@@ -22,7 +22,7 @@ pub(super) fn watch(cluster: Folder) -> std::io::Result<()> {
             for path in cluster.mount_entries() {
                 if let Some(lock) = File::open(&path).ok().filter(|it| it.try_lock().is_ok()) {
                     let mut command = guard("fail-orphan");
-                    command.arg("--stay").arg(path).stdin(lock);
+                    command.arg(path).stdin(lock);
                     start(command);
                 }
             }

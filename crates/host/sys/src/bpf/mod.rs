@@ -163,21 +163,17 @@ pub enum Trigger {
     SleepableTracepoint,
     /// A call of [`run`].
     Request,
-    /// The security hook whose function has this id. The program returns zero, or a negative error.
-    Hook(i32),
 }
 
 /// Loads a program, whose name has at most 15 bytes. One with a callback needs `types`. If the verifier refuses it, the
 /// error has the last lines of its explanation.
 pub fn load(name: &str, trigger: Trigger, licence: &CStr, code: &Code, types: Option<&Types>) -> io::Result<OwnedFd> {
     const SLEEPABLE: u32 = 1 << 4;
-    const SECURITY_HOOK: u32 = 27;
     let (kind, flags) = match trigger {
         Trigger::PerfEvent => (7, 0),
         Trigger::Tracepoint => (17, 0),
         Trigger::SleepableTracepoint => (17, SLEEPABLE),
         Trigger::Request => (31, SLEEPABLE),
-        Trigger::Hook(_) => (29, 0),
     };
     let starts = code.callback.into_iter().flat_map(|callback| [0, callback]);
     let functions: Vec<_> = starts.map(|start| [start.try_into().unwrap_or(0), Types::FUNCTION]).collect();
@@ -185,9 +181,6 @@ pub fn load(name: &str, trigger: Trigger, licence: &CStr, code: &Code, types: Op
         let program =
             Fields::new().half(0, kind).half(4, code.instructions.len()).pointer(8, code.instructions.as_ptr());
         let mut request = program.pointer(16, licence.as_ptr()).half(44, flags).name(48, name);
-        if let Trigger::Hook(function) = trigger {
-            request = request.half(68, SECURITY_HOOK).half(108, function);
-        }
         if let Some(types) = types.filter(|_| !functions.is_empty()) {
             request = request.descriptor(72, &types.information).half(76, 8);
             request = request.pointer(80, functions.as_ptr()).half(88, functions.len());
@@ -212,12 +205,6 @@ pub fn load(name: &str, trigger: Trigger, licence: &CStr, code: &Code, types: Op
 pub fn attach(program: BorrowedFd<'_>, tracepoint: &CStr) -> io::Result<OwnedFd> {
     // SAFETY: the pointer is to a terminated string.
     unsafe { Fields::new().pointer(0, tracepoint.as_ptr()).descriptor(8, program).open(ATTACH_TO_TRACEPOINT) }
-}
-
-/// Like [`attach`], for a [`Trigger::Hook`] program.
-pub fn attach_to_hook(program: BorrowedFd<'_>) -> io::Result<OwnedFd> {
-    // SAFETY: there are no pointers.
-    unsafe { Fields::new().descriptor(8, program).open(ATTACH_TO_TRACEPOINT) }
 }
 
 /// Runs a [`Trigger::Request`] program, which may read and change `words`, and returns its result. It allocates nothing.
