@@ -1,15 +1,6 @@
-# expected to fail: An overlay with a layer on a `volume mount` gives old listings, links and mapped pages after `stop` and a new mount, even under `run`. Nothing is refused.
-# loss: wrong answer
 # variants: MODE=mapped
 """An overlay has its lower layer on a `volume mount`, as a container's root has if its images are kept there. The mount is stopped,
-mounted again and changed. A new task then lists the overlay, and gets what was there before, with status 0.
-
-Promise (docs/storage.md, `volume mount`): after a mount's end only mappings and folders that were open are answered, and while a
-process has one, new mounts of the volume are refused.
-
-Cause (read, and borne out by the control): an overlay keeps a private copy of the mount, which no mount table lists. So
-crates/access/files/src/tombstone.rs cannot replace it. Its files have the overlay's device number, so
-crates/access/files/src/holders.rs finds no holder.
+mounted again and changed. A new task that lists the overlay must not get what was there before.
 
 With MODE=mapped this script maps a file through the overlay. CONTROL=1 has a bind mount in the overlay's place."""
 

@@ -1,15 +1,4 @@
-"""A volume that mounts on a full disk must still mount after `volume resize`.
-
-Promise: a mount that cannot grow its file system leaves it "at its old size" (docs/snapshots.md).
-
-One blade's disk is full, and the volume's files can still be read. The operator resizes the volume, as a program's `ENOSPC` suggests.
-Every mount is then refused, so no file can be read or deleted until there is room, and the volume cannot shrink again.
-
-Cause (read): `Mount::start` (crates/access/mount/src/daemon.rs) fails at any `Error::Device` of the growth, also at a refusal for
-lack of room that comes before anything of the file system has changed.
-
-CONTROL=1 does not resize it."""
-# expected to fail: While its disk is full, a volume that has been resized cannot be mounted, not even at its old size.
+"""A volume that mounts on a full disk must still mount after `volume resize`, at its old size. CONTROL=1 does not resize it."""
 
 import sys
 

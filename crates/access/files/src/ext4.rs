@@ -118,10 +118,10 @@ impl FileSystem {
         read_number(format!("/sys/block/loop{}/diskseq", self.loop_number)) == Some(self.disk_sequence)
     }
 
-    /// Names the processes that the file system would answer from its cache even after a shutdown.
-    pub fn holders(self, holding: crate::Holding) -> Vec<String> {
+    /// Names the processes that the file system would answer from its cache even after a shutdown. It was mounted on `folder`.
+    pub fn holders(self, folder: Option<&Path>, holding: crate::Holding) -> Vec<String> {
         let device = std::fs::metadata(loop_device::path(self.loop_number)).ok().filter(|_| self.exists());
-        let holders = device.map(|it| crate::holders::of(it.rdev(), holding));
+        let holders = device.map(|it| crate::holders::of(it.rdev(), folder, holding));
         holders.filter(|_| self.exists()).unwrap_or_default()
     }
 

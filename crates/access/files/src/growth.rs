@@ -104,7 +104,7 @@ fn replay(device: &impl Device, log: u64, entries: u64) -> io::Result<()> {
 }
 
 /// Grows the file system on `device`, if the pages after it are many enough. They must all be holes. After an error other than
-/// [`Error::Device`] nothing has changed.
+/// [`Error::Device`] nothing has changed. After that one, [`settle_growth`] must follow.
 pub fn grow(device: &Arc<impl Device>) -> Result<(), Error> {
     let first = first_page(&**device).map_err(Error::Device)?;
     let end = file_system_bytes(&first).unwrap_or(u64::MAX);
@@ -136,8 +136,10 @@ fn commit(device: &impl Device, pages: &BTreeMap<u64, Box<Page>>, end: u64) -> R
     let write = || {
         let found = fingerprint(&first_page(device)?);
         put_header(device, MARK, [0, 0, found, 0])?;
-        pages.range(end..).try_for_each(|(page, image)| device.write(page * PAGE, &image[..]))?;
-        device.write(offset, &log)?;
+        let written = pages.range(end..).try_for_each(|(page, image)| device.write(page * PAGE, &image[..]));
+        // A full disk gets its room back, and a later growth finds only holes.
+        let erase = |_: &io::Error| drop(device.zero(end * PAGE, device.bytes() - end * PAGE));
+        written.and_then(|()| device.write(offset, &log)).inspect_err(erase)?;
         let entries = (log.len() / ENTRY_BYTES) as u64;
         put_header(device, MARK, [offset, entries, found, digest_of_room(device, end * PAGE)?])?;
         replay(device, offset, entries)

@@ -103,11 +103,16 @@ impl Mount {
         if !format {
             settle_growth(&device)?;
             repair(&device)?;
-            match grow(&device) {
-                Err(Error::Device(error)) => return Err(error.into()),
-                Err(error) => fatewire_cluster::cli::complain(
-                    warning.insert(format!("the file system of {name} keeps its old size: {error}")),
-                ),
+            // A full disk's refusal must not count as the file system's own.
+            match grow(&Remote::without_deadline(task, volume)) {
+                Err(Error::Device(error)) if error.kind() != std::io::ErrorKind::StorageFull => {
+                    return Err(error.into());
+                }
+                Err(error) => {
+                    settle_growth(&device)?;
+                    let warning = warning.insert(format!("the file system of {name} keeps its old size: {error}"));
+                    fatewire_cluster::cli::complain(warning);
+                }
                 Ok(()) => {}
             }
         }

@@ -154,10 +154,10 @@ pub fn await_predecessors(cluster: &Folder, site: &Site) {
 }
 
 /// The file systems that earlier mounts of a volume have left in its `folder`, each with its entry. Only root sees any.
-fn remains(folder: &Path) -> Vec<(PathBuf, FileSystem)> {
+fn remains(folder: &Path) -> Vec<(PathBuf, Record)> {
     let paths = folder.read_dir().into_iter().flatten().flatten().map(|it| it.path());
     let read = |path: PathBuf| match Record::read(&File::open(&path).ok()?).filter(|it| it.file_system.exists()) {
-        Some(record) => Some((path, record.file_system)),
+        Some(record) => Some((path, record)),
         None => fs::remove_file(path).ok().and(None),
     };
     let found = paths.filter(|it| it.extension().is_some_and(|it| it == REMAINS)).filter_map(read).collect();
@@ -169,7 +169,10 @@ fn remains(folder: &Path) -> Vec<(PathBuf, FileSystem)> {
 /// Names the processes of this host that are `holding` something of a volume's dead mounts.
 pub fn holders(cluster: &Folder, rack: RackId, volume: (&str, &str), holding: Holding) -> Vec<String> {
     let remains = remains(&cluster.mount_remains(rack, volume));
-    remains.iter().flat_map(|(_, file_system)| file_system.holders(holding)).collect()
+    remains
+        .iter()
+        .flat_map(|(_, it)| it.file_system.holders(it.site.folder.as_deref().map(Path::new), holding))
+        .collect()
 }
 
 /// Fails if a change to a volume would make the answers stale that a dead mount of it gives to a process of this host.
