@@ -2,13 +2,9 @@
 `--cpu-weight 100`. On two cores the first should get twice the time of the second, and gets the same. CONTROL=1 gives the first no `--memory-max`.
 
 Promise (docs/sizing.md): a task without a weight counts as 100 for each busy thread.
-
-Cause (read): once `cpu` is enabled for the home cgroup, the cgroup that crates/host/sys/src/cgroup/task.rs:51 makes for a limit on
-memory has the kernel's default weight of 100 for all its threads. Only `fatewire-rest` gets 100 for each core (line 185).
 """
 # id: stock-7 at 27a980e6
 # guest only: it needs swap, or the controllers of cgroup v2
-# expected to fail: A task with `--memory-max` and no weight counts as 100 in all, and not for each thread. On two cores it got 1.0 times a rival's time, against 1.98.
 
 import os
 import time

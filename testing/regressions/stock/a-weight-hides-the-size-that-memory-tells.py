@@ -3,14 +3,9 @@
 With MODE=neighbour it has only `--memory`, and loses that when another task starts with `--memory-max`. CONTROL=1 gives neither option.
 
 Promise (docs/sizing.md, "Runtimes that size themselves"): the program reads `--memory` as the limit of its memory cgroup.
-
-Cause (read): the figure covers the file of the cgroup in which the task starts. crates/access/pager/src/supervise/mod.rs:177 covers the
-new one only with `--memory-max`, but in the unified hierarchy a weight moves the program too, and so does another task's
-`enable` (crates/host/sys/src/cgroup/task.rs:179).
 """
 # id: stock-6 at 27a980e6
 # guest only: it needs swap, or the controllers of cgroup v2
-# expected to fail: The program cannot read the size that `--memory` gave.
 
 from harness import CONTROL, MIB, MODE, main, until
 from swapping import rack_in_a_unit

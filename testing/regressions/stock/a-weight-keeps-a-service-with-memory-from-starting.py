@@ -2,13 +2,9 @@
 with only `--cpu-weight` starts. When the first service then crashes, it never starts again. CONTROL=1 gives the second task no weight.
 
 Promise (docs/services.md, docs/sizing.md): a failed service of a restarting class starts again, and `--memory` only tells it a size.
-
-Cause (read): `enable` in crates/host/sys/src/cgroup/task.rs:179 moves the rack to `fatewire-rest`, and enables only `cpu` for it. That
-cgroup has no `memory.max`, nor has the host's top one, so `cover_limits` (crates/host/sys/src/host_memory.rs:140) fails.
 """
 # id: stock-5 at 27a980e6
 # guest only: it needs swap, or the controllers of cgroup v2
-# expected to fail: A restarting service with `--memory` cannot start again: "this process is in none".
 
 import os
 import signal

@@ -2,13 +2,9 @@
 
 Promise (docs/sizing.md, "A task's own limits"): beyond `--memory-max` the task fails with that limit as its cause, and the limit
 bounds what is local together with files in a tmpfs.
-
-Cause (proven by the cgroup's figures): crates/host/sys/src/cgroup/task.rs:63 sets `memory.max` and leaves `memory.swap.max` at
-`max`, so the kernel swaps and never kills. The pager's own count leaves out files in a tmpfs.
 """
 # id: stock-2 at 27a980e6
 # guest only: it needs swap, or the controllers of cgroup v2
-# expected to fail: A task writes 128 MiB to a tmpfs under `--memory-max 32MiB`, and exits with 0. This is A10.
 
 import os
 

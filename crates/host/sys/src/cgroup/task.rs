@@ -48,8 +48,8 @@ impl TaskCgroups {
 
     /// Makes those that `limits` need, and moves the pager into the one with the weight.
     pub fn make(&mut self, Limits { memory_max, cpu_weight }: Limits) -> io::Result<()> {
-        let memory = memory_max.map(|bytes| io::Result::Ok((bytes, self.add("memory")?))).transpose()?;
         let cpu = cpu_weight.map(|weight| io::Result::Ok((weight, self.add("cpu")?))).transpose()?;
+        let memory = memory_max.map(|bytes| io::Result::Ok((bytes, self.add("memory")?))).transpose()?;
         let mut for_pager = cpu.as_ref().map(|(_, folder)| folder.clone());
         if let Some((bytes, mut folder)) = memory {
             if let Some(shared) = for_pager.as_mut().filter(|it| **it == folder) {
@@ -61,8 +61,11 @@ impl TaskCgroups {
             }
             if is_unified(&folder) {
                 write(&folder, "memory.max", bytes)?;
+                write_if_there(&folder, "memory.swap.max", 0)?;
+                write_if_there(&folder, "cpu.weight", usual_weight()?)?;
             } else {
                 write(&folder, "memory.limit_in_bytes", bytes)?;
+                write_if_there(&folder, "memory.memsw.limit_in_bytes", bytes)?;
                 // It may have inherited the setting with which a full cgroup hangs.
                 write(&folder, "memory.oom_control", 0)?;
             }
@@ -82,6 +85,10 @@ impl TaskCgroups {
         let home = home_of(self.pager, controller)?;
         sweep_beneath(&home);
         enable(&home, controller)?;
+        // A cgroup that has been emptied must leave its processes a `memory.max`, in which they can be shown a size.
+        if is_unified(&home) {
+            let _ = enable(&home, "memory");
+        }
         let folder = home.join(&self.name);
         if self.all.iter().all(|it| it.home != home) {
             create(&folder)?;
@@ -108,13 +115,19 @@ impl TaskCgroups {
     }
 }
 
+/// Moves a process to the memory cgroup in which it will stay, if another task's limits could later have it moved. It stays where
+/// it is if that cgroup is not delegated.
+pub fn settle(process: Tid) {
+    let _ = home_of(process, "memory").and_then(|home| enable(&home, "memory"));
+}
+
 /// Removes the empty cgroups beside this process whose makers were killed.
 pub fn sweep() {
     ["memory", "cpu"].iter().filter_map(|it| home_of(Tid::own_process(), it).ok()).for_each(|it| sweep_beneath(&it));
 }
 
 fn sweep_beneath(home: &Path) {
-    for name in fs::read_dir(home).into_iter().flatten().filter_map(|it| it.ok()?.file_name().into_string().ok()) {
+    for name in children(home) {
         let maker = name.strip_prefix(PREFIX).and_then(|it| it.split('-').next()?.parse().ok()).map(Tid);
         if maker.is_some_and(|it| proc::state(it) == Some('Z') || name_for(it).ok().as_ref() != Some(&name)) {
             remove_tree(&home.join(name));
@@ -143,7 +156,7 @@ fn home_of(process: Tid, controller: &'static str) -> io::Result<PathBuf> {
     Ok(folder)
 }
 
-fn is_unified(folder: &Path) -> bool {
+pub(super) fn is_unified(folder: &Path) -> bool {
     folder.join("cgroup.controllers").exists()
 }
 
@@ -160,6 +173,9 @@ fn is_delegated(folder: &Path) -> bool {
 fn enable(folder: &Path, controller: &str) -> io::Result<()> {
     let list = |file| fs::read_to_string(folder.join(file)).unwrap_or_default();
     let has = |file| list(file).split_whitespace().any(|it| it == controller);
+    // A task with a weight makes its cgroup only once `cpu` is enabled, so those that are there before that have none.
+    let tasks = children(folder).filter(|name| name.starts_with(PREFIX));
+    let unweighted = if controller == "cpu" { tasks.chain([REST.into()]).collect() } else { Vec::new() };
     if !is_unified(folder) || has("cgroup.subtree_control") {
         return Ok(());
     }
@@ -179,12 +195,17 @@ fn enable(folder: &Path, controller: &str) -> io::Result<()> {
         list("cgroup.procs").lines().for_each(|process| _ = write(&rest, "cgroup.procs", process));
     }
     write(folder, "cgroup.subtree_control", format_args!("+{controller}"))?;
-    if controller == "cpu" && rest.exists() {
-        // The rack and the tasks without a weight then count as one busy thread on each core.
-        let cores = std::thread::available_parallelism()?.get();
-        write(&rest, "cpu.weight", (cores * usize::from(CPU_WEIGHT_USUAL)).min((*CPU_WEIGHTS.end()).into()))?;
-    }
-    Ok(())
+    unweighted.iter().try_for_each(|name| write_if_there(&folder.join(name), "cpu.weight", usual_weight()?))
+}
+
+/// The weight with which the rack, or a task that has asked for none, counts as one busy thread on each core.
+fn usual_weight() -> io::Result<usize> {
+    let cores = std::thread::available_parallelism()?.get();
+    Ok((cores * usize::from(CPU_WEIGHT_USUAL)).min((*CPU_WEIGHTS.end()).into()))
+}
+
+fn children(folder: &Path) -> impl Iterator<Item = String> + use<> {
+    fs::read_dir(folder).into_iter().flatten().filter_map(|it| it.ok()?.file_name().into_string().ok())
 }
 
 fn create(folder: &PathBuf) -> io::Result<()> {
@@ -194,6 +215,11 @@ fn create(folder: &PathBuf) -> io::Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Works like [`write`], for a file that only some kernels and cgroups have.
+fn write_if_there(folder: &Path, file: &str, value: impl ToString) -> io::Result<()> {
+    write(folder, file, value).or_else(|error| if folder.join(file).exists() { Err(error) } else { Ok(()) })
 }
 
 fn write(folder: &Path, file: &str, value: impl ToString) -> io::Result<()> {
