@@ -2,12 +2,8 @@
 What the programs hold must stay within the pool. CONTROL=1 leaves the link as it is.
 
 Promise: docs/pool.md, "Memory is granted only once its last holder has really given it back. Only memory that cannot be paged can pass it". This is K47, by plain use.
-Cause (read, not proven): eviction is slower than the bidding, so caps are cut and raised many times before any page is back. `Market::raise`
-(crates/core/pool/src/law.rs:246) raises a cap again out of what the task still owes, and `Budget::set_cap` (crates/access/paging/src/cap/budget.rs:151) keeps an
-allowance of up to a reserve on top of that. So each round trip of a cap adds to what the task may hold. Six fixed caps of 42 MiB hold on the same link.
 """
 # id: fleet-2 at 27a980e6
-# expected to fail: A pool is overdrawn with no fault and no refusal. All 12 hosts passed 384 MiB, with up to 729 MiB. New tasks then waited up to 157 s for a floor of 16 MiB.
 
 import time
 

@@ -1,5 +1,3 @@
-# expected to fail: While the memory blades refuse its evictions, a borrower that goes on growing takes local memory far past its pool's size, in place of being ended.
-# race: its cap creeps up with the copies of the refused writes
 """A program grows to 430 MiB in a pool of 200. Its memory blades have a host of 160 MiB (a cgroup), and take about 20.
 It may be ended, but must not pass the pool by a quarter. CONTROL=1 gives the blades room."""
 

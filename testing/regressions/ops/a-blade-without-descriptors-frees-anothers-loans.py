@@ -5,13 +5,8 @@ Promise: "In a pool of a set size, what tasks are granted never adds up to more 
 A task on r0-proc0 borrows most of a pool of 128 MiB. For two seconds r0-proc1 can open no file. From then on `pool` counts
 nothing for that task, and a second one is lent the same memory. The two keep about 230 MiB for good.
 
-Cause (read): `identify` gives `None` for any error in reading /proc, and `is_alive` takes that for a death
-(crates/host/node/src/processor/pool.rs:131). The arbiter frees the entries (crates/core/pool/src/arbiter/peers.rs:42), and their
-owner never notices.
-
 CONTROL=1 leaves the limit alone."""
 # id: ops-6 at 27a980e6
-# expected to fail: A pool of 128 MiB grants about 230 (R1).
 
 import resource
 import sys

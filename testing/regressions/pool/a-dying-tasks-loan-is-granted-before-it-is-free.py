@@ -2,13 +2,8 @@
 The two together must stay within the pool. CONTROL=1 gives the job no weight.
 
 The promise (docs/pool.md): "Memory is granted only once its last holder has really given it back."
-
-The cause, by reading: the pager stops counting a process's pages, and its seat is freed with its connection (core/processor/src/resize.rs:94),
-without waiting for the kernel to have torn the address space down. That work runs at the task's weight, so it can take seconds.
 """
 # id: pool-12 at 27a980e6
-# expected to fail: A dying task's loan is granted before it is free: 1,097 MiB in 600.
-# race: the other task must grow faster than the kernel frees the job's pages
 
 import os
 

@@ -3,12 +3,8 @@ It has `--memory-max 256MiB`, and natively it runs under that limit. The task mu
 
 The promises: "`--memory-max` counts each of the program's pages once" (docs/sizing.md), and "a page that processes share since a fork is
 charged once" (docs/local-memory.md). A container's limit is enforced by the same count.
-
-The cause, by reading: locks are not inherited, so the same pages are `pinned` in the parent and `charged` in the child. `Budget::shared` only
-corrects pages that are charged twice, and `Pager::program_pages` (paging/src/cap/whole.rs:49) adds the two.
 """
 # id: pool-9 at 27a980e6
-# expected to fail: It ends one that has locked 180 MiB and forks a sleeper.
 
 import sys
 

@@ -2,12 +2,8 @@
 CONTROL=1 has the script start `run` as a child.
 
 The promise (docs/pool.md): "a tenant's jobs start in order".
-
-The cause, by reading: the queue is sorted by the start time of the pager's process (pool/src/queue.rs:16), which `exec` keeps. So
-`exec fatewire run`, or a subshell's last command, goes before all that have queued since its shell began.
 """
 # id: pool-6 at 27a980e6
-# expected to fail: `exec fatewire run --queue` jumps the queue.
 
 import subprocess
 import time

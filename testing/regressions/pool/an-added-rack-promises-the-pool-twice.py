@@ -4,12 +4,8 @@ Since they do not fit together, one of them must be refused. CONTROL=1 starts wi
 The promise (docs/pool.md): in a pool of a set size, the sum of the floors "must fit, or the task is refused with the figures", and "each rack
 may promise a part of the pool, in proportion to its blades there". Instead the second task is admitted, and waits for as long as the first runs.
 It blames a debt that `fatewire pool` does not show.
-
-The cause, by reading: `up` tells the racks their parts only if the pool's size has changed (fatewire/src/launch/up.rs:164). New blades
-change `Config::pool_of` too, so the first rack keeps all 200 MiB while the second joins with 100.
 """
 # id: pool-4 at 27a980e6
-# expected to fail: Floors of 270 MiB are admitted to a pool of 200, and one waits for the other's end.
 
 from harness import CONTROL, MIB, finish, main
 from pooled import pooled_rack

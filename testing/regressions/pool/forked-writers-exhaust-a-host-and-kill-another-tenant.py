@@ -5,13 +5,8 @@ Bob may wait or be ended, but Alice must live. CONTROL=1 has the workers write a
 The promises: only memory that cannot be paged can pass a pool's size (docs/pool.md), `--local` bounds all of a task's processes
 (docs/run.md), and "set `--local-pool` to bound the programs" (docs/cluster.md), whose list of what can still exhaust a host has no forks.
 docs/local-memory.md admits a passing excess after a fork, but no bound. Without the host's limit, this job has 1.9 GiB under its 180 MiB.
-
-The cause, by reading: a write to a page that is shared since a fork is served by the kernel alone. The pager learns of it only from
-`Budget::correct_shared` (paging/src/cap/budget.rs:286), and then evicts, but nothing holds the writers meanwhile. On a short host `Restraint`
-(pager/src/supervise/restraint.rs:54) misses them too, since a copy does not change a process's resident size.
 """
 # id: pool-7 at 27a980e6
-# expected to fail: Forked workers that write take 1.9 GiB under a cap of 180 MiB. On a 1 GiB host the kernel kills another tenant.
 
 from harness import CONTROL, MIB, cgroup, finish, main, need, until
 from pooled import entering, pooled_rack

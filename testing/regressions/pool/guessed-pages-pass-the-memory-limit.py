@@ -3,13 +3,8 @@
 
 The promise (docs/sizing.md): `--memory-max` "counts each of the program's pages once", and ends a task that takes more. A container's limit
 is enforced by the same count. A table that is a third full at random is ended too, though less often.
-
-The cause, by reading: a first touch also fills the untouched pages around it, wherever a quarter of a block is in use (`dense_block` in
-paging/src/fault/readahead/untouched.rs:43). `Pager::program_pages` (paging/src/cap/whole.rs:49) counts those guesses as the program's, so
-`count` (pager/src/supervise/limits.rs:126) ends it for zeros that the pager could drop.
 """
 # id: pool-8 at 27a980e6
-# expected to fail: `--memory-max 256MiB` ends a program that has written 180 MiB sparsely.
 
 import sys
 

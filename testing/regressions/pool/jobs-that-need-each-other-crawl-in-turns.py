@@ -5,12 +5,8 @@ The promises: "a task that stalls has about its share on average" (docs/pool.md)
 long" as under a fixed cap of its share (docs/known-issues.md).
 
 `fatewire pool` shows the pair below its share, and mostly limited by `turn`, for the whole run, while the third job keeps 109 MiB.
-
-The cause, by reading: a job that waits for its turn (paging/src/fault/turns.rs:147) leaves its partner idle on the FIFO. The partner's lag then
-fades (pool/src/arbiter/lag.rs:38), so neither is ever in need. Each waits for a turn that never comes whenever it has the token.
 """
 # id: pool-13 at 27a980e6
-# expected to fail: Two jobs joined by FIFOs run 16 times slower than under fixed caps. K57 admits twice.
 # timing: it compares two rates
 
 import os

@@ -2,12 +2,8 @@
 CONTROL=1 gives that task the range `16MiB..`.
 
 The promise (docs/pool.md): "Only memory that cannot be paged can pass it, and others' loans then make way", and "a fixed cap counts as a floor".
-
-The cause, by reading: `Budget::unpaged` (paging/src/cap/budget.rs:170) has pinned pages only for a lent cap, so the `held` that a fixed cap
-reports (pager/src/supervise/borrower.rs:190) leaves out its locked pages and the processes that cannot be paged.
 """
 # id: pool-11 at 27a980e6
-# expected to fail: No loan makes way for a fixed cap's locked pages: 314 MiB in 200.
 
 from harness import CONTROL, main, need, wait
 from pooled import grow, holder, pooled_rack, weighed

@@ -4,14 +4,8 @@ MODE=majority pauses two controller replicas instead, and MODE=short has short m
 
 The promise (docs/pool.md): "In a pool of a set size, what tasks are granted never adds up to more than that", and only memory that cannot be
 paged can pass it. This is K47.
-
-The cause, by reading: while a cut has to wait, `Pager::obey` (paging/src/cap/loan.rs:269) raises the cap to `Budget::held`, which is the limit
-plus the `allowance`. `Budget::set_cap` (cap/budget.rs:151) then keeps that allowance on top of the raised limit, since `excess` includes the
-reserve. So each call raises the cap again, by up to a reserve. The arbiter makes that a grant: `Market::raise` (pool/src/law.rs:251) and
-`Arbiter::grant` (pool/src/arbiter.rs:216) take whatever a task holds as its due, even when the pool is overdrawn.
 """
 # id: pool-1 at 27a980e6
-# expected to fail: Grants and memory pass the pool's size: up to 383 MiB in 200.
 # variants: MODE=majority MODE=short
 
 import json

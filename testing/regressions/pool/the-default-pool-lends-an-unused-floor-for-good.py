@@ -5,13 +5,8 @@ CONTROL=1 sets the pool's size, to 800 MiB.
 
 The promise (docs/pool.md): "A floor is never lent, even while it is unused", and a floor takes from "any loan, all at once". The exception for
 a short host hardly covers this: only the loan of that floor makes it short.
-
-The cause, by reading: `Arbiter::plan` (pool/src/arbiter.rs:173) lends all that the host has available, without subtracting the unused part of
-the floors. So `fatewire pool` shows 1.2 GiB on this host. Once the cache grows, `spare_of` (node/src/processor/pool.rs:158) never goes below
-zero beside memory blades, so no loan is recalled, and `Restraint` stops the cache's cap where it is.
 """
 # id: pool-10 at 27a980e6
-# expected to fail: The default pool lends an unused floor and does not recall it. A cache is ended within its floor, beside a loan of 750 MiB.
 
 from harness import CONTROL, MIB, MODE, cgroup, main, need, until, wait
 from pooled import entering, grow, holder, limit, pooled_rack

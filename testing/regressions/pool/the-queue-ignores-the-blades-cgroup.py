@@ -3,12 +3,8 @@ Only one may start. CONTROL=1 gives the pool that size with `--local-pool`, and 
 
 The promise (docs/pool.md): `--queue` "starts a batch job only once the pool has room", and a pool of the size `host` has what is available
 "in the blade's cgroup for the tasks in that". All four start at once, as they do under a tenant's local quota or a blade's capacity.
-
-The cause, by reading: `start_queued` (pool/src/arbiter.rs:195) passes `plan.total`, which is the whole host's. The cgroup's limit is only
-one of the law's groups, which `queue::starters` never sees.
 """
 # id: pool-5 at 27a980e6
-# expected to fail: `--queue` starts all jobs at once.
 
 import time
 

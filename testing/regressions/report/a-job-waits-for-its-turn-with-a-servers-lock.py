@@ -2,11 +2,9 @@
 and one busy core with another job. When it is made to wait for its turn, it does so with the lock held, and the server stalls for as long.
 
 Promise (docs/pool.md): "a server never waits", and "a fixed cap never waits for other tasks". Only the design's journal admits this wait, of up to 20 s.
-Cause (read): crates/access/paging/src/fault/turns.rs:231 spares a process that has a socket, but not one that has a lock for which another waits.
 CONTROL=1 gives both jobs fixed caps of half the pool, so that they thrash and take no turns.
 """
 # id: report-14 at 27a980e6
-# expected to fail: A server under a fixed cap waits 17 to 19 s for a lock, against 1.5 s without turns. Only the journal admits it.
 # timing: it compares a wait with 6 s
 
 import os

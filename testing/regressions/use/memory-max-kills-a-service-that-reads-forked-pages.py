@@ -7,13 +7,8 @@ forked workers that read one table of 60 MiB under a limit of 128, and the drain
 
 Promise: docs/sizing.md, "`--memory-max` counts each of the program's pages once, wherever it is". docs/local-memory.md, "A page that processes
 share since a fork is charged once and stored once. When one of them writes it, the copy is charged". docs/operations.md, "No task dies of a drain".
-
-Cause (read): each process that fetches a shared remote page gets a private copy. crates/access/paging/src/cap/whole.rs:61-70 adds up all local
-pages, so it counts that page once for each process, and crates/access/pager/src/supervise/limits.rs:129 ends the task. The copies are clean, and
-could be dropped.
 """
 # id: use-6 at 27a980e6
-# expected to fail: `memory_max` kills a Redis of 160 MiB under a limit of 230 at `BGSAVE`. A drain alone kills forked workers that only read.
 
 import json
 

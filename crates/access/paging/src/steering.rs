@@ -28,6 +28,11 @@ pub struct Chores {
 }
 
 impl Chores {
+    /// Chooses which of the task's `processes` wait for their turns, if that is due. Returns how soon to call again.
+    pub fn take_turns(&mut self, pager: &Pager, is_frozen: bool, processes: impl Iterator<Item = Tid>) -> Duration {
+        self.turns.tick(pager, is_frozen, processes)
+    }
+
     /// Whether the region will stay as it is for as long as the program sleeps.
     pub fn are_settled(&self, pager: &Pager) -> bool {
         self.shrinker.is_settled(pager)
@@ -62,16 +67,16 @@ impl Pager {
         chores: &mut Chores,
         spaces: Option<impl FnOnce() -> BTreeMap<u32, (Tid, &'a AtomicI64)>>,
     ) -> Due {
-        let turns = chores.turns.tick(self, spaces.is_none());
-        let Some(spaces) = spaces else { return Due { awake: turns, dozing: turns } };
-        chores.shrinker.tick(self);
+        let departed = self.loan.departed.tick();
         self.note_demand();
+        let Some(spaces) = spaces else { return Due { awake: departed, dozing: departed } };
+        chores.shrinker.tick(self);
         self.watch_request();
         let cut = self.cut_waits_for().unwrap_or(Duration::MAX);
         if cut.is_zero() {
             self.activate_reclaimer(1);
         }
-        let dozing = turns.min(chores.lapses.tick(self)).min(cut.max(growth::RETRY));
+        let dozing = departed.min(chores.lapses.tick(self)).min(cut.max(growth::RETRY));
         Due { awake: dozing.min(chores.meter.tick(self, spaces)), dozing }
     }
 

@@ -30,10 +30,10 @@ const IDLE_PERIOD: Duration = Duration::from_secs(1);
 
 /// What an arbiter needs of its host.
 pub trait Surroundings {
-    /// Whether a process still has its memory.
+    /// Whether a process may still have its memory. Only proof of its end makes this false.
     fn is_alive(&self, process: Process) -> bool;
-    /// What the host can spare now.
-    fn spare(&self) -> Spare;
+    /// What the host can spare now, unless that cannot be read.
+    fn spare(&self) -> Option<Spare>;
     /// What the [`Member::shared_cgroup`] of this pager can spare now, unless it has gone.
     fn spare_around(&self, pager: Process) -> Option<i64>;
     /// Adds one to a futex, and wakes whoever waits on it.
@@ -41,12 +41,14 @@ pub trait Surroundings {
 }
 
 /// The bytes that could be given beyond what is in use. They are negative if loans should come back.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Spare {
     /// On the host.
     pub host: i64,
     /// In the blade's cgroups, if those have a limit.
     pub cgroup: Option<i64>,
+    /// Whether the host has memory blades, so that an eviction can take more of it than it frees.
+    pub eviction_costs: bool,
 }
 
 /// A task that has a seat in the pool.
@@ -77,14 +79,15 @@ pub struct Arbiter {
     inherited: BTreeMap<TaskId, (usize, Entry)>,
     peers: Peers,
     shared_cgroups: SharedCgroups,
-    /// When the host's memory was last read, and what the loans could then add up to.
-    lendable: Option<(Time, Spare)>,
+    /// When the host's memory was last read, and what the tasks could then have together.
+    room: (Time, Spare),
 }
 
 /// A round whose grants have yet to be made.
 struct Plan {
     entries: Vec<(usize, Entry)>,
     awards: Vec<Award>,
+    groups: Vec<Group>,
     total: i64,
     is_sized: bool,
 }
@@ -105,7 +108,7 @@ impl Arbiter {
             seats: BTreeMap::new(),
             peers: Peers::default(),
             shared_cgroups: SharedCgroups::default(),
-            lendable: None,
+            room: Default::default(),
         }
     }
 
@@ -175,16 +178,24 @@ impl Arbiter {
         let sums = |figure: fn(&Claim) -> i64| {
             (claims.iter().map(figure).sum::<i64>(), inside.iter().map(|member| figure(&claims[*member])).sum::<i64>())
         };
-        self.lendable.take_if(|(read, _)| now.since(*read) >= SPARE_PERIOD);
-        let (_, lendable) = *self.lendable.get_or_insert_with(|| {
-            let (spare, (lent, lent_inside)) = (host.spare(), sums(|it| (it.used - it.floor).max(0)));
-            (now, Spare { host: (lent + spare.host).max(0), cgroup: spare.cgroup.map(|it| (lent_inside + it).max(0)) })
-        });
-        let ((floors, floors_inside), size) = (sums(|it| it.floor), self.ledger.size());
-        let total = (floors + lendable.host).min(size.map_or(i64::MAX, signed));
-        let cgroup = lendable.cgroup.map(|it| Group {
+        if now.since(self.room.0) >= SPARE_PERIOD
+            && let Some(spare) = host.spare()
+        {
+            let (used, taken, last) =
+                (sums(|it| it.used), sums(|it| it.wanted.min(it.held).max(it.used).max(it.floor)), self.room.1);
+            // Where evictions cost, a loan comes back only for a new floor. Otherwise each would call for the next.
+            let room = |used: i64, taken: i64, last: i64, more: i64| {
+                if spare.eviction_costs { (used + more.max(0)).max(last.min(taken)) } else { used + more }
+            };
+            let cgroup = spare.cgroup.map(|more| room(used.1, taken.1, last.cgroup.unwrap_or(0), more));
+            self.room = (now, Spare { host: room(used.0, taken.0, last.host, spare.host), cgroup, ..spare });
+        }
+        // The unused part of a floor looks spare to the host, so loans get only what lies beyond all the floors.
+        let ((floors, floors_inside), size, room) = (sums(|it| it.floor), self.ledger.size(), self.room.1);
+        let total = floors.max(room.host).min(size.map_or(i64::MAX, signed));
+        let cgroup = room.cgroup.map(|it| Group {
             members: inside,
-            limit: floors_inside + it,
+            limit: floors_inside.max(it),
             bound: Bound::Pool,
             is_hard: false,
         });
@@ -198,7 +209,7 @@ impl Arbiter {
                 award.cap = award.cap.max(claim.floor);
             }
         }
-        Plan { entries, awards, total, is_sized: size.is_some() }
+        Plan { entries, awards, groups, total, is_sized: size.is_some() }
     }
 
     fn own<'a>(&self, plan: &'a Plan) -> impl Iterator<Item = (usize, TaskId, Claim, Award)> + use<'a> {
@@ -208,7 +219,7 @@ impl Arbiter {
     }
 
     fn start_queued(&mut self, now: Time, plan: &Plan, host: &impl Surroundings) {
-        let starters = queue::starters(&plan.entries, plan.total);
+        let starters = queue::starters(&plan.entries, &plan.groups, plan.total);
         for (_, entry) in plan.entries.iter().filter(|(place, _)| starters.contains(place)) {
             match self.seats.get(&entry.task).filter(|_| entry.owner == self.blank.owner) {
                 Some(seated) => seated.member.control_page.seat().let_start(),
@@ -228,7 +239,7 @@ impl Arbiter {
     fn grant(&mut self, now: Time, plan: &Plan, host: &impl Surroundings) -> bool {
         let fits = self.ledger.held() <= plan.total;
         for (_, task, claim, award) in self.own(plan) {
-            let most = if plan.is_sized { claim.held } else { claim.held.max(claim.floor) };
+            let most = if plan.is_sized { claim.cap } else { claim.cap.max(claim.floor) };
             let cap = if fits { award.cap } else { award.cap.min(most) };
             if let Some(seated) = self.seats.get_mut(&task) {
                 seated.grant(now, Award { cap, ..award }, plan.is_sized, &self.ledger, host);

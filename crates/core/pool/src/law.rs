@@ -92,7 +92,7 @@ pub struct Award {
     pub awaits_floor: bool,
 }
 
-/// Tasks that have a limit of their own within the pool, by their places among the claims.
+/// Tasks that have a limit of their own within the pool, by their places among the claims, in order.
 pub struct Group {
     pub members: Vec<usize>,
     pub limit: i64,
@@ -208,13 +208,15 @@ struct Market<'a> {
     free: i64,
     /// What is on its way back, and has been promised to nobody.
     coming: i64,
+    /// Whether the tasks hold more than there is. What a task holds is then no title to a grant.
+    is_overdrawn: bool,
 }
 
 impl<'a> Market<'a> {
     fn new(claims: &'a [Claim], caps: Vec<i64>, total: i64) -> Self {
         let free = total - claims.iter().map(|it| it.held.max(it.cap)).sum::<i64>();
         let coming = claims.iter().zip(&caps).map(|(claim, cap)| claim.owed(*cap)).sum();
-        Self { claims, caps, awaited: vec![0; claims.len()], free, coming }
+        Self { claims, caps, awaited: vec![0; claims.len()], free, coming, is_overdrawn: free < 0 }
     }
 
     fn serve_floors(&mut self) {
@@ -263,6 +265,7 @@ impl<'a> Market<'a> {
         let held = claim.held.max(claim.cap).max(old);
         // What it owes may have been promised to a higher rank.
         let promised = (claim.owed(old) - self.coming).max(0);
+        let target = if self.is_overdrawn { target.min(claim.cap) } else { target };
         let new = target.min(held - promised + self.free.max(0)).max(old);
         self.coming = (self.coming - claim.owed(old) + claim.owed(new)).max(0);
         self.free -= (new - held).max(0);

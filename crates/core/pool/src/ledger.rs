@@ -7,7 +7,7 @@
 use crate::law::Claim;
 use fatewire_wire::control_page::Words;
 use fatewire_wire::pool::Totals;
-use fatewire_wire::{TaskId, TenantId};
+use fatewire_wire::{TaskId, TenantId, Time};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
@@ -18,6 +18,8 @@ const ENTRIES_MAX: usize = 16_384;
 const SIZE: usize = 0;
 const TOTAL: usize = 1;
 const ENTRIES_USED: usize = 2;
+/// No later layout may move this word.
+const VERSION: usize = 3;
 const BELLS: usize = 8;
 const ENTRIES: usize = BELLS + BELLS_MAX * BELL_WORDS;
 
@@ -33,6 +35,16 @@ const ENTRY_WORDS: usize = FIELDS + 15;
 /// A process of the host. The number is never zero, and no later process has it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process(pub u64);
+
+/// When a task came to the pool, in steps of about a microsecond. It shares a word with the number of a bell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Arrival(u64);
+
+impl Arrival {
+    pub fn at(time: Time) -> Self {
+        Self(time.0 / BELLS_MAX as u64)
+    }
+}
 
 /// What the ledger says of one task.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,6 +67,7 @@ pub(crate) struct Entry {
     /// See [`fatewire_wire::pool::Demand::expected`], and whether it has yet to start.
     pub expected: i64,
     pub is_queued: bool,
+    pub arrived: Arrival,
     pub claim: Claim,
 }
 
@@ -80,9 +93,20 @@ impl Ledger {
     /// The size of a ledger, in words.
     pub const WORDS: usize = ENTRIES + ENTRIES_MAX * ENTRY_WORDS;
 
-    /// Interprets [`Ledger::WORDS`] words as a ledger. Zeroed memory is an empty pool without a set size.
-    pub fn new(words: Words) -> Self {
-        Self(words)
+    /// The version of its layout. Blades can share a ledger, or hand one over, only if theirs are equal.
+    pub const VERSION: u64 = 0;
+
+    /// Makes [`Ledger::WORDS`] zeroed words an empty pool without a set size.
+    pub fn create(words: Words) -> Self {
+        let ledger = Self(words);
+        ledger.words()[VERSION].store(Self::VERSION, SeqCst);
+        ledger
+    }
+
+    /// The ledger that another process or program has made, unless it has another layout.
+    pub fn open(words: Words) -> Option<Self> {
+        Some(Self(words))
+            .filter(|it| it.words().len() == Self::WORDS && it.words()[VERSION].load(SeqCst) == Self::VERSION)
     }
 
     fn words(&self) -> &[AtomicU64] {
@@ -171,7 +195,8 @@ impl Ledger {
         let flags = entry.flags().into_iter().rev().fold(0, |flags, flag| flags << 1 | u64::from(*flag));
         let flags = flags | u64::from(entry.rack) << 16 | u64::from(entry.shared_cgroup) << 32;
         let bids = u64::from(entry.claim.gain) << 32 | u64::from(entry.claim.loss);
-        let others = [entry.bell as u64, entry.task.0, entry.pager.0, entry.tenant.0, bids, flags];
+        let bell = entry.arrived.0 * BELLS_MAX as u64 + entry.bell as u64;
+        let others = [bell, entry.task.0, entry.pager.0, entry.tenant.0, bids, flags];
         let sizes = entry.sizes().map(|size| size.cast_unsigned());
         for (word, value) in self.entry_words(place)[FIELDS..].iter().zip(sizes.into_iter().chain(others)) {
             word.store(value, Relaxed);
@@ -199,7 +224,8 @@ impl Ledger {
                 std::array::from_fn(|index| words[FIELDS + index].load(Relaxed));
             let mut entry = Entry {
                 owner,
-                bell: bell as usize,
+                bell: bell as usize % BELLS_MAX,
+                arrived: Arrival(bell / BELLS_MAX as u64),
                 task: TaskId(task),
                 pager: Process(pager),
                 tenant: TenantId(tenant),
@@ -217,5 +243,77 @@ impl Ledger {
     /// Whether a task in this [shared cgroup](crate::Member::shared_cgroup) may have a loan.
     pub fn has_borrower_in(&self, cgroup: u32) -> bool {
         cgroup != 0 && self.entries().any(|(_, it)| it.shared_cgroup == cgroup && it.claim.may_borrow())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::Arc;
+
+    fn zeros(words: usize) -> Words {
+        Arc::new(Vec::from_iter((0..words).map(|_| AtomicU64::new(0))))
+    }
+
+    /// If this fails, raise [`Ledger::VERSION`] along with the figures.
+    #[test]
+    fn the_layout_is_that_of_its_version() {
+        let ledger = Ledger::create(zeros(Ledger::WORDS));
+        ledger.set_size(Some(101));
+        ledger.set_total(102);
+        let bells = [103, 104].map(|owner| ledger.take_bell(Process(owner), |_| true).unwrap());
+        ledger.bell(bells[1]).store(105, SeqCst);
+        ledger.heard(bells[1]).store(106, SeqCst);
+        let (is_busy, is_in_need, is_stuck) = (true, false, true);
+        let [floor, limit, least, used, wanted, cap, held] = [10, 11, 12, 13, 14, 15, 16];
+        let first = Entry {
+            owner: Process(104),
+            bell: 1,
+            task: TaskId(2),
+            pager: Process(3),
+            tenant: TenantId(4),
+            quota: 5,
+            capacity: 6,
+            rack: 7,
+            is_in_cgroup: true,
+            shared_cgroup: 8,
+            expected: 9,
+            is_queued: false,
+            arrived: Arrival(3),
+            claim: Claim {
+                floor,
+                limit,
+                least,
+                used,
+                wanted,
+                cap,
+                held,
+                gain: 1,
+                loss: 2,
+                is_busy,
+                is_in_need,
+                is_stuck,
+            },
+        };
+        let claim = Claim { is_busy: true, is_in_need: true, ..Claim::default() };
+        let second = Entry { owner: Process(103), is_in_cgroup: true, is_queued: true, claim, ..Entry::default() };
+        let third = Entry { owner: Process(103), claim: Claim { is_in_need: false, ..claim }, ..Entry::default() };
+        [first, second, third].into_iter().for_each(|it| ledger.write(ledger.take(it.owner).unwrap(), it));
+        assert!(ledger.entries().map(|(_, it)| it).eq([first, second, third]));
+
+        let words = Vec::from_iter(ledger.words().iter().map(|it| it.load(SeqCst)));
+        assert_eq!((Ledger::VERSION, words.len()), (0, 282_632));
+        assert_eq!(words[..16], [101, 102, 3, 0, 0, 0, 0, 0, 103, 0, 0, 0, 104, 105, 106, 0]);
+        let first = [104, 16, 5, 6, 9, 10, 11, 12, 13, 14, 15, 0xC01, 2, 3, 4, 0x1_0000_0002, 0x8_0007_000D];
+        assert_eq!((&words[4104..4121], [4121, 4137, 4154].map(|it| words[it])), (&first[..], [103, 0x1B, 1]));
+    }
+
+    #[test]
+    fn a_ledger_of_another_version_or_size_does_not_open() {
+        let words = zeros(Ledger::WORDS);
+        let ledger = Ledger::create(words.clone());
+        assert!(Ledger::open(words.clone()).is_some() && Ledger::open(zeros(Ledger::WORDS + 1)).is_none());
+        ledger.words()[VERSION].fetch_add(1, SeqCst);
+        assert!(Ledger::open(words).is_none());
     }
 }

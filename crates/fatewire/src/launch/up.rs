@@ -161,7 +161,9 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     let has_pool = config.local().any(|part| part.kind == PartKind::Processor && !idle.contains(&part.name));
-    if has_pool && Config::load(folder.root()).is_ok_and(|old| old.local_pool != config.local_pool) {
+    // New processor blades change each rack's part of the pool too.
+    let differs = |old: Config| old.racks().into_iter().any(|rack| old.pool_of(rack) != config.pool_of(rack));
+    if has_pool && Config::load(folder.root()).is_ok_and(differs) {
         pool::resize(&mut Session::open_as_operator(global)?, &config)?;
     }
     // An unchanged description is not written again, so that a full disk does not keep the parts from starting.

@@ -1,9 +1,11 @@
-//! Tells whether somebody may be waiting for a process at the other end of a socket.
+//! Tells whether somebody may be waiting for a process at the other end of a socket or a pipe, or for its lock.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::os::unix::net::UnixStream;
 
+use rustix::fs::{FileType, OFlags};
 use rustix::net::{AddressFamily, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
@@ -17,6 +19,38 @@ pub fn may_have_clients(process: Tid) -> bool {
     let descriptors = entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse::<i32>().ok());
     let mut sockets = descriptors.filter(|fd| *fd > 2 && proc::is_socket(process, fd.cast_unsigned().into()));
     sockets.any(|fd| !is_private(process, fd).unwrap_or(false))
+}
+
+/// Whether any of these processes holds a lock on a file, or has a pipe whose other end they lack. These do not count: a nameless
+/// pipe that is a standard stream or is only written, and the lock on a file that is named after its process, as a JVM's counters are.
+pub fn may_be_awaited(processes: impl Iterator<Item = Tid>) -> bool {
+    let mut pipes = BTreeMap::<_, [bool; 2]>::new();
+    for process in processes {
+        let thread = proc::live_thread(process);
+        let entries = match fs::read_dir(format!("/proc/{}/fd", thread.0)) {
+            Ok(entries) => entries.flatten(),
+            Err(_) if proc::is_dying(thread) => continue,
+            Err(_) => return true,
+        };
+        for entry in entries {
+            let Some(fd) = entry.file_name().to_str().and_then(|it| it.parse::<u64>().ok()) else { continue };
+            let (Ok(target), Ok(info)) = (fs::read_link(entry.path()), proc::read(thread, &format!("fdinfo/{fd}")))
+            else {
+                continue;
+            };
+            if proc::word_after(&info, "lock:").is_some() && !target.ends_with(process.0.to_string()) {
+                return true;
+            } else if matches!(proc::file_kind(thread, fd), Some((FileType::Fifo, ..))) {
+                let flags = proc::word_after(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+                let mode = OFlags::from_bits_retain(flags.unwrap_or(0)) & OFlags::ACCMODE;
+                let (is_stream, [reads, writes]) =
+                    (target.is_relative() && (fd <= 2 || mode == OFlags::WRONLY), pipes.entry(target).or_default());
+                *reads |= is_stream || mode == OFlags::RDONLY;
+                *writes |= is_stream || mode == OFlags::WRONLY;
+            }
+        }
+    }
+    pipes.into_values().any(|ends| ends != [true; 2])
 }
 
 fn is_private(process: Tid, fd: i32) -> io::Result<bool> {
@@ -37,6 +71,26 @@ mod tests {
     use std::net::TcpListener;
     use std::os::fd::AsRawFd;
     use std::os::unix::net::UnixListener;
+    use std::process::{Command, Stdio};
+
+    #[test]
+    fn a_lock_or_a_pipe_to_the_outside_may_be_awaited() {
+        let folder = tempfile::tempdir().unwrap();
+        for (setup, is_awaited) in [
+            ("exec 3> plain", false),
+            ("exec 3> locked; flock 3", true),
+            ("exec 3> $$; flock 3", false),
+            ("mkfifo out; exec 3<> out", true),
+            ("mkfifo own; exec 3<> own 4< own 5> own", false),
+        ] {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", &format!("{setup}; echo; read line")]).current_dir(&folder);
+            let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+            io::Read::read_exact(shell.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+            assert_eq!(may_be_awaited([Tid(shell.id().cast_signed())].into_iter()), is_awaited, "{setup}");
+            shell.wait().unwrap();
+        }
+    }
 
     #[test]
     fn only_a_pair_of_its_own_is_private() {

@@ -50,6 +50,11 @@ pub fn start_time(id: Tid) -> io::Result<u64> {
     stat_field(id, START_TIME)
 }
 
+/// The faults that all of a process's threads have taken, and that needed no wait.
+pub fn minor_faults(process: Tid) -> Option<u64> {
+    Some(procfs::process::Process::new(process.0).ok()?.stat().ok()?.minflt)
+}
+
 /// Whether this process group has this process's terminal.
 pub fn has_terminal(group: i32) -> bool {
     stat_field(Tid(std::process::id().cast_signed()), 8).is_ok_and(|foreground: i32| foreground == group)

@@ -19,6 +19,10 @@ use fatewire_wire::pool::{BYTES_MAX, Bound, Demand, GAIN_MIN, REPORT_PERIOD, Sea
 const BUSY: Duration = Duration::from_millis(300);
 /// A task with a fixed cap does not report that it holds less than this beyond it.
 const FIXED_SLACK_BYTES: u64 = 1 << 20;
+/// Nor does it report the pages outside its cap while they are less than this part of it. Each thread pins one or two.
+const CAP_PER_OUTSIDE: u64 = 16;
+/// It reports its use in steps of this part of its cap, and of at least [`FIXED_SLACK_BYTES`].
+const CAP_PER_STEP: u64 = 64;
 const IDLE_SLEEP: Duration = Duration::from_secs(3600);
 
 /// What the task will take of its grants.
@@ -182,12 +186,18 @@ impl Reporter {
     fn report(&self, demand: paging::Demand, is_news: bool) {
         let (mut report, now) = (lock(&self.state), Instant::now());
         let Report { terms, expected, obeyed, last, .. } = *report;
-        let [least, used, wanted, held] =
-            [demand.least, demand.used, demand.wanted, demand.held].map(|pages| pages.max(0).cast_unsigned() * PAGE);
+        let [least, used, wanted, held, outside] =
+            [demand.least, demand.used, demand.wanted, demand.held, demand.outside]
+                .map(|pages| pages.max(0).cast_unsigned() * PAGE);
         let max = terms.cap.max_bytes().unwrap_or(BYTES_MAX);
         let own = Demand { obeyed, max, limit: terms.limit, expected, ..Demand::default() };
         let new = if is_fixed(terms) {
-            Demand { held: if held > terms.limit + FIXED_SLACK_BYTES { held } else { 0 }, ..own }
+            let step = (terms.limit / CAP_PER_STEP).max(FIXED_SLACK_BYTES);
+            // A use that wavers around a step must not keep the arbiter awake.
+            let used = if (used + outside).abs_diff(last.used) < step { last.used } else { used + outside };
+            let outside = if outside < terms.limit / CAP_PER_OUTSIDE { 0 } else { outside >> 20 << 20 };
+            let held = if held + outside > terms.limit + FIXED_SLACK_BYTES { held + outside } else { 0 };
+            Demand { used, held, least: if outside > 0 { terms.limit + outside } else { 0 }, ..own }
         } else {
             if is_news && (demand.is_waiting || used > last.used) {
                 report.busy_until = now + BUSY;

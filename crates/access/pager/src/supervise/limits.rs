@@ -2,6 +2,7 @@
 //!
 //! Two counts are held against that limit. The pager's has the program's local and remote pages. The kernel's, in the task's
 //! cgroup, has what is local, and so also what the pager cannot see or is too slow for, such as files in a tmpfs and locked pages.
+//! The kernel also counts the pager's guesses and copies, so the cap is kept low enough that those never fill the cgroup.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -12,8 +13,10 @@ use bytesize::ByteSize;
 use fatewire_client::Task;
 use fatewire_paging::{Failure, Pager};
 use fatewire_sys::cgroup::MemoryCgroup;
+use fatewire_sys::host_memory::Ceiling;
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_sys::thread::Tid;
+use fatewire_wire::cap::CAP_BYTES_MIN;
 use fatewire_wire::limits::{Limits, ToWarden, WARDEN_PACKET_BYTES_MAX, WardenAnswer};
 use fatewire_wire::{decode, encode};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -29,6 +32,12 @@ const PERIOD_MIN: Duration = Duration::from_millis(10);
 const PERIOD_MAX: Duration = Duration::from_secs(1);
 /// After a count of the tables, this many times as long passes without one.
 const REST_PER_COUNT: u32 = 20;
+/// The cap leaves this part of the limit free in the cgroup, within these bounds, for what the kernel takes between two looks.
+const LIMIT_PER_MARGIN: u64 = 16;
+const MARGIN_MIN: u64 = 4 << 20;
+const MARGIN_MAX: u64 = 256 << 20;
+/// However much else the cgroup holds, the cap may have this part of the limit.
+const LIMIT_PER_LEAST: u64 = 4;
 
 /// The limit on one program's memory.
 #[derive(Default)]
@@ -45,6 +54,8 @@ pub struct MemoryLimit {
     /// The bound and the number of faults with which the last count began.
     counted: (u64, u64),
     is_passed: bool,
+    /// See [`MemoryLimit::cap_max`].
+    cap_max: Option<u64>,
 }
 
 impl MemoryLimit {
@@ -70,9 +81,9 @@ impl MemoryLimit {
         Ok(limit)
     }
 
-    /// Whether the warden has put the program in a memory cgroup.
-    pub fn has_own_cgroup(&self) -> bool {
-        self.cgroup.is_some() && !self.is_containers
+    /// The highest cap for which the program's cgroup has room.
+    pub fn cap_max(&self) -> u64 {
+        self.cap_max.unwrap_or(u64::MAX)
     }
 
     /// Fails the program if it has passed its limit, and returns how soon to call again. While a program `is_ending`, the kernel may
@@ -93,6 +104,7 @@ impl MemoryLimit {
             Some(cgroup) => self.is_passed = self.is_passed || cgroup.has_killed(),
             None => {}
         }
+        self.cap_max = self.cgroup.as_ref().and_then(|cgroup| fit(cgroup, program));
         let room = self.bytes.map_or(u64::MAX, |bytes| self.look(task, program, bytes));
         let period = Duration::from_secs_f64(room as f64 / GROWTH_MAX).clamp(PERIOD_MIN, PERIOD_MAX);
         self.due = Some(now + period);
@@ -118,14 +130,20 @@ impl MemoryLimit {
     }
 }
 
+/// The cap that fills a cgroup but for its margin, in whole MiB.
+fn fit(cgroup: &MemoryCgroup, program: &ProcessTree) -> Option<u64> {
+    let (used, Ceiling { total, available }) = (program.reading().used_bytes, cgroup.ceiling()?);
+    let margin = (total / LIMIT_PER_MARGIN).clamp(MARGIN_MIN, MARGIN_MAX);
+    Some(((used + available).saturating_sub(margin).max(total / LIMIT_PER_LEAST) >> 20 << 20).max(CAP_BYTES_MIN))
+}
+
 fn passed(bytes: u64) -> Failure {
     Failure::MemoryMax(ByteSize(bytes).to_string())
 }
 
-/// One count can be too high, if a part of the program shrank while another grew.
 fn count(pager: &Pager, bytes: u64) {
     let began = Instant::now();
-    if pager.count_whole_bytes() > bytes && pager.count_whole_bytes() > bytes {
+    if pager.has_more_than(bytes) {
         return pager.fail(passed(bytes));
     }
     std::thread::sleep(began.elapsed() * REST_PER_COUNT);

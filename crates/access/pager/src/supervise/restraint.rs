@@ -3,6 +3,10 @@
 //! The kernel would kill the largest process, which is a memory blade or another tenant. So the cap stops a little above
 //! what the task had when the shortage began, and further growth goes remote. Memory that cannot be paged passes any cap,
 //! so a task that goes on adding that is ended. Files in a tmpfs are such memory.
+//!
+//! A task within its floor first waits for the host to recover, since loans may be coming back, or their pages being packed.
+
+use std::time::{Duration, Instant};
 
 use fatewire_paging::Failure;
 use fatewire_paging::abi::PAGE;
@@ -22,6 +26,9 @@ const USED_PER_MARGIN: u64 = 8;
 const MARGIN_MIN: u64 = 4 << 20;
 const MARGIN_MAX: u64 = 20 << 20;
 
+/// A task within its floor waits until the host's memory has not risen for this long.
+const PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct Restraint {
     /// The figures that were last acted on.
@@ -31,13 +38,15 @@ pub struct Restraint {
     /// The bytes that counted against the cap when the shortage began, and the highest cap since.
     first_used: u64,
     cap_max: u64,
+    /// For a task that waits for its floor, the most that has been available since it began to, and when that was.
+    wait: Option<(u64, Instant)>,
     growth: Growth,
     files: FileGrowth,
 }
 
 impl Restraint {
-    /// Acts on the processor blade's figures, if they have changed.
-    pub fn follow(&mut self, shortage: Option<Shortage>, program: &ProcessTree) {
+    /// Acts on the processor blade's figures, if they have changed. The pool keeps `floor` bytes for the task.
+    pub fn follow(&mut self, shortage: Option<Shortage>, floor: u64, program: &ProcessTree) {
         let last = std::mem::replace(&mut self.seen, shortage);
         let Some(Shortage { total, available, .. }) = shortage.filter(|_| last != shortage) else { return };
         let used = program.reading().used_bytes;
@@ -49,9 +58,18 @@ impl Restraint {
             return;
         }
         let ceiling = Ceiling { total, available };
+        let may_wait = used < floor && (self.wait.is_none() || self.is_waiting());
+        if may_wait {
+            (self.first_used, self.cap_max, self.growth.added) = (used, u64::MAX, 0);
+        }
         let allowed = used.max(self.first_used + ceiling.left() / LEFT_PER_SHARE);
         self.cap_max = self.cap_max.min(allowed + (used / USED_PER_MARGIN).clamp(MARGIN_MIN, MARGIN_MAX));
         let added = self.growth.measure(program.processes().map(|id| (id, Resident::of(id))));
+        if may_wait {
+            let best = self.wait.filter(|(best, _)| *best >= available).unwrap_or((available, Instant::now()));
+            let must_wait = ceiling.left() < ceiling.slack() / 2 && (self.wait.is_some() || added.is_some());
+            self.wait = must_wait.then_some(best);
+        }
         let written =
             (ceiling.left() == 0).then(|| self.files.measure(program.processes().flat_map(tmpfs::written_by)));
         let added = added.map(|pages| pages * PAGE).max(written.flatten());
@@ -59,6 +77,11 @@ impl Restraint {
         if added.is_some_and(|bytes| bytes > available - available.min(ceiling.slack()) / 2) {
             program.fail(Failure::HostIsFull);
         }
+    }
+
+    /// Whether the program must stand still until the host has room for more of its floor.
+    pub fn is_waiting(&self) -> bool {
+        self.seen.is_some() && self.wait.is_some_and(|(_, since)| since.elapsed() < PATIENCE)
     }
 
     /// The most that the cap may be.

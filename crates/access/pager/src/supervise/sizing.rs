@@ -59,6 +59,8 @@ pub struct Sizing {
     limiter: Option<Limiter>,
     borrower: Borrower,
     restraint: Restraint,
+    /// The highest cap for which the task's own limit on memory leaves room.
+    pub cap_max: u64,
     /// Whether the pool has yet to grant the floor with which the task started, and the present one.
     awaits_first_floor: bool,
     awaits_grant: bool,
@@ -97,6 +99,7 @@ impl Sizing {
                 queue.unwrap_or(0),
             ),
             restraint: Restraint::default(),
+            cap_max: u64::MAX,
             awaits_first_floor: true,
             awaits_grant: true,
             queue,
@@ -123,8 +126,17 @@ impl Sizing {
         }
     }
 
-    /// Why the program may not start yet, if it may not.
-    pub fn obstacle(&self) -> Option<String> {
+    /// Why the program may not run now, if it may not.
+    pub fn obstacle(&self, program: &ProcessTree) -> Option<String> {
+        if program.pager().is_overrun() {
+            return Some(
+                "its forked processes have copied more memory than there is room for, and that has yet to be paged"
+                    .into(),
+            );
+        }
+        if self.restraint.is_waiting() {
+            return Some("its host is short of memory, and has yet to make room for its floor".into());
+        }
         if let Some(size) = self.queue.map(ByteSize) {
             return Some(format!("it is queued until the pool has room for {size}; `fatewire pool` shows who has it"));
         }
@@ -155,7 +167,9 @@ impl Sizing {
     pub fn tick(&mut self, task: &Task, program: &mut ProcessTree, waits_for_rack: bool) -> Duration {
         let (page, seat) = (task.control_page(), task.control_page().seat());
         program.pager().set_in_sized_pool(seat.is_sized());
-        self.restraint.follow(page.shortage(), program);
+        // Fixed caps may add up to more than a pool without a set size has.
+        let kept = if self.cap.is_range() || seat.is_sized() { self.cap.floor_bytes() } else { 0 };
+        self.restraint.follow(page.shortage(), kept, program);
         if let Some(cap) = page.cap().filter(|cap| *cap != self.cap) {
             self.change(cap, page.paging().cap_bytes, program);
         }
@@ -171,7 +185,7 @@ impl Sizing {
             next = limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy());
             limit = limit.min(limiter.auto.map_or(limiter.room.max(floor), |auto| whole(auto.cap)));
         }
-        limit = limit.min(self.restraint.cap_max());
+        limit = limit.min(self.restraint.cap_max()).min(self.cap_max);
         // Where floors are waited for, a larger fixed cap comes into force as its memory is granted.
         if self.limiter.is_none() && lacks_floor && !self.awaits_first_floor {
             limit = limit.min(grant.cap);

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use super::budget::RESERVE_MAX;
+use super::departed::Departed;
 use super::worth::{Refaults, Worth, fading};
 use crate::fault::readahead::Plan;
 use crate::ledger::ring;
@@ -49,6 +50,8 @@ pub struct Demand {
     pub granted: i64,
     /// What it occupies, or may come to occupy without another grant. This is what counts against the pool.
     pub held: i64,
+    /// What it occupies outside a fixed cap, and cannot give back. No other figure has it.
+    pub outside: i64,
     /// What it occupies.
     pub used: i64,
     /// What it cannot do without at present.
@@ -73,6 +76,7 @@ type Watcher = Box<dyn Fn(Demand) + Send + Sync>;
 pub struct Loan {
     terms: Mutex<Terms>,
     refaults: Refaults,
+    pub departed: Departed,
     /// See [`Pager::hurry`].
     is_hurried: AtomicBool,
     watcher: OnceLock<Watcher>,
@@ -82,6 +86,8 @@ pub struct Loan {
 
 struct Terms {
     grant: Option<Grant>,
+    /// The most that it has been granted and has yet to give back.
+    lent: i64,
     /// See [`Pager::set_unevictable`].
     unevictable: i64,
     /// When the rack last refused slots, unless it has had room since.
@@ -102,6 +108,7 @@ impl Default for Terms {
         let now = Instant::now();
         Self {
             grant: None,
+            lent: i64::MAX,
             unevictable: 0,
             asked: None,
             refused: None,
@@ -128,7 +135,7 @@ impl Pager {
         let last = terms.grant.replace(grant);
         self.ledger.budget.set_reach(Some(grant.reach));
         self.afford_threads();
-        self.obey(&terms);
+        self.obey(&mut terms);
         if last.is_none_or(|last| last.cap != grant.cap) {
             self.tell(&mut terms);
         }
@@ -159,7 +166,7 @@ impl Pager {
         let mut terms = lock(&self.loan.terms);
         let (last, cap) = (std::mem::replace(&mut terms.unevictable, pages), terms.grant?.cap);
         if pages != last {
-            self.obey(&terms);
+            self.obey(&mut terms);
             drop(terms);
             self.make_room();
         }
@@ -201,7 +208,7 @@ impl Pager {
     /// Makes the cap the task's own again.
     pub(crate) fn end_loan(&self, cap: i64) {
         let mut terms = lock(&self.loan.terms);
-        terms.grant = None;
+        (terms.grant, terms.lent) = (None, i64::MAX);
         self.ledger.budget.set_reach(None);
         self.ledger.budget.set_cap(cap);
     }
@@ -214,7 +221,7 @@ impl Pager {
     pub(crate) fn set_has_refused_writes(&self, has_any: bool) {
         let mut terms = lock(&self.loan.terms);
         if std::mem::replace(&mut terms.has_refused_writes, has_any) != has_any {
-            self.obey(&terms);
+            self.obey(&mut terms);
             self.tell(&mut terms);
         }
     }
@@ -223,7 +230,7 @@ impl Pager {
     pub(crate) fn set_refused(&self, is_refused: bool) {
         let mut terms = lock(&self.loan.terms);
         if std::mem::replace(&mut terms.refused, is_refused.then(Instant::now)).is_some() || is_refused {
-            self.obey(&terms);
+            self.obey(&mut terms);
             self.tell(&mut terms);
         }
     }
@@ -256,7 +263,7 @@ impl Pager {
         let (budget, (used, held, faults, is_waiting)) = (&self.ledger.budget, &self.loan.told);
         if self.loan.watcher.get().is_some()
             && ((budget.used() - used.load(Relaxed)).abs() >= NOTABLE_PAGES
-                || budget.held() != held.load(Relaxed)
+                || self.held() + budget.outside() != held.load(Relaxed)
                 || self.totals.remote_faults.load(Relaxed) >= faults.load(Relaxed) + NOTABLE_FAULTS
                 || (budget.excess() > 0) != is_waiting.load(Relaxed))
         {
@@ -264,12 +271,20 @@ impl Pager {
         }
     }
 
+    /// See [`Demand::held`].
+    fn held(&self) -> i64 {
+        self.ledger.budget.held().max(self.ledger.budget.used() + self.loan.departed.pages())
+    }
+
     /// Sets the cap to the grant, or as near to it as the task can bear. It never takes more than the task holds already.
-    fn obey(&self, terms: &Terms) {
+    fn obey(&self, terms: &mut Terms) {
         let (budget, Some(grant)) = (&self.ledger.budget, terms.grant) else { return };
         // With a smaller margin, each eviction would lower the cap and so cause another.
         let margin = RESERVE_MAX + budget.used() / 8;
-        let needed = if terms.must_wait() { budget.used() + margin } else { budget.least() + terms.unevictable };
+        // What it holds includes the copies of refused writes, which must not make room for more pages.
+        terms.lent = terms.lent.min(budget.held()).max(grant.cap);
+        let kept = if terms.must_wait() { terms.lent.min(budget.used() + margin) } else { 0 };
+        let needed = kept.max(budget.least() + terms.unevictable);
         let cap = grant.cap.max(needed.min(budget.held()));
         budget.is_put_off.store(terms.must_wait(), Relaxed);
         if cap != budget.cap() {
@@ -286,7 +301,7 @@ impl Pager {
         };
         let demand = self.measure_demand(terms);
         used.store(demand.used, Relaxed);
-        held.store(demand.held, Relaxed);
+        held.store(demand.held + demand.outside, Relaxed);
         faults.store(self.totals.remote_faults.load(Relaxed), Relaxed);
         is_waiting.store(demand.is_waiting, Relaxed);
         watcher(demand);
@@ -319,7 +334,8 @@ impl Pager {
         let wanted = (used + budget.reserve()).max(budget.least() + terms.unevictable) + lead.max(LEAD_PAGES_MIN);
         Demand {
             granted: terms.grant.map_or(0, |it| it.cap),
-            held: budget.held(),
+            held: self.held(),
+            outside: budget.outside(),
             used,
             least,
             wanted: wanted.max(least),
@@ -395,6 +411,18 @@ mod tests {
         assert_eq!((pager.ledger.budget.cap(), pager.demand().held), (cap, cap));
         pager.set_refused(false);
         assert_eq!((pager.ledger.budget.cap(), pager.cut_waits_for()), (19_000, None));
+    }
+
+    #[test]
+    fn a_task_whose_cut_waits_grows_no_further_than_it_was_granted() {
+        let pager = pager();
+        grant(&pager, 62_000);
+        for overhead in (0..200).map(|it| 1000 + it % 2 * 500) {
+            pager.ledger.budget.set_overhead(overhead);
+            pager.set_refused(true);
+            charge(&pager, pager.ledger.budget.free());
+        }
+        assert!(pager.demand().held <= 62_500, "{:?}", pager.demand());
     }
 
     /// A rack that answers each request to grow with this, if there is anything.

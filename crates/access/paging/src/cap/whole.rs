@@ -1,5 +1,8 @@
 //! Counts a program's *whole* memory: its local and remote pages, each once. The pager's own memory and the kernel's are no part
 //! of it, nor are small processes, which are charged for pages that they have not touched.
+//!
+//! The tables overcount, since they have the pager's guesses and each process's copy of a page that natively they would share.
+//! So a program has passed a limit only if its [contents](super::contents) have too.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -52,13 +55,22 @@ impl Pager {
         pages.try_into().unwrap_or(0)
     }
 
-    /// A bound on [`Pager::count_whole_bytes`] that takes no time. It counts a local page twice if that has a remote copy.
+    /// A bound on the program's memory that takes no time. It counts a local page twice if that has a remote copy.
     pub fn whole_bytes_at_most(&self) -> u64 {
         (self.program_pages() + u64::from(lock(&self.ledger.slots).used())) * PAGE
     }
 
+    /// Whether the program has more than `bytes`. One count can be too high, if a part of it shrank while another grew.
+    pub fn has_more_than(&self, bytes: u64) -> bool {
+        let pinned = [&self.gauges.unpaged_pages, &self.gauges.shared_pages].map(|it| it.load(Relaxed).cast_unsigned());
+        let in_tables = (bytes / PAGE).checked_sub(pinned.iter().sum());
+        self.count_whole_bytes() > bytes
+            && in_tables.is_none_or(|pages| super::contents::are_more_than(self, pages))
+            && self.count_whole_bytes() > bytes
+    }
+
     /// Walks all the tables, which takes about a millisecond for each GiB. Pages that move meanwhile make it inexact.
-    pub fn count_whole_bytes(&self) -> u64 {
+    fn count_whole_bytes(&self) -> u64 {
         let (local, mut census) = (self.program_pages(), Census::default());
         for space in self.all_spaces() {
             std::iter::successors(Some(0), |from| census.add_chunk(&space.table(), *from)).for_each(drop);

@@ -3,7 +3,7 @@
 //! On a host with no core to spare, thrashing takes the cores from the tasks whose turn it is. [`super::turns`] does the holding,
 //! and knows which processes may wait. See `journal/decisions/tasks-take-turns.md`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Paging must cost this much of a core for each busy thread, or for half of one.
 const LOAD_PER_THREAD: f64 = 0.1;
@@ -17,6 +17,38 @@ const RECOVERY: u32 = 4;
 /// Whether paging that takes `load` cores is worth waiting out, for a task with so many busy `threads`.
 pub fn is_thrashing(load: f64, threads: f64) -> bool {
     load >= LOAD_PER_THREAD * threads.max(THREADS_MIN)
+}
+
+/// Keeps a task from yielding while others may be waiting for it. They would wait for its turn too, and then it for theirs.
+#[derive(Default)]
+pub struct Company {
+    /// For how long it has been seen to work without a sleep, while it was out of turn.
+    awake: Duration,
+    /// The last search of its descriptors stands until then, with its finding.
+    searched: Option<(Instant, bool)>,
+}
+
+impl Company {
+    /// A task that stops thrashing to sleep works with others, whatever joins them. It must then be awake for this long.
+    const AWAKE_MIN: Duration = Duration::from_millis(300);
+    /// A task that yields runs on until its next fault, and may take a lock meanwhile. So the search is repeated.
+    const SEARCH_PERIOD: Duration = Duration::from_millis(100);
+    const REST_PER_SEARCH: u32 = 20;
+    /// One that has had a lock will probably take it again.
+    const FINDING_LASTS: Duration = Duration::from_secs(5);
+
+    /// Counts `span`, at whose end the task was out of turn. `search` tells whether it has a lock or a pipe that others may await.
+    pub fn allows_yield(&mut self, span: Duration, is_asleep: bool, search: impl FnOnce() -> bool) -> bool {
+        let now = Instant::now();
+        self.awake = if is_asleep { Duration::ZERO } else { self.awake + span };
+        self.searched.take_if(|(end, _)| now >= *end);
+        let search = || {
+            let is_awaited = search();
+            let span = if is_awaited { Self::FINDING_LASTS } else { Self::SEARCH_PERIOD };
+            (now + span.max(now.elapsed() * Self::REST_PER_SEARCH), is_awaited)
+        };
+        self.awake >= Self::AWAKE_MIN && !self.searched.get_or_insert_with(search).1
+    }
 }
 
 /// Bounds the time for which a task yields.

@@ -3,7 +3,7 @@
 use super::lag::Lag;
 use super::{Member, PATIENCE, Surroundings, signed};
 use crate::law::{Award, Claim, STEP};
-use crate::ledger::{Entry, Ledger};
+use crate::ledger::{Arrival, Entry, Ledger};
 use fatewire_wire::Time;
 use fatewire_wire::pool::{Bound, Demand, GAIN_MIN, Grant};
 use std::time::Duration;
@@ -13,6 +13,8 @@ pub(super) struct Seated {
     /// Its place in the ledger, unless that is full.
     pub place: Option<usize>,
     pub claim: Claim,
+    /// When its first round was.
+    arrived: Option<Arrival>,
     /// What the ledger says of it.
     entry: Entry,
     grant: Grant,
@@ -41,6 +43,7 @@ impl Seated {
             member,
             place: inherited.map(|(place, _)| place),
             claim: entry.claim,
+            arrived: inherited.map(|_| entry.arrived),
             entry,
             grant,
             demand: Demand::default(),
@@ -58,6 +61,7 @@ impl Seated {
     /// Brings the claim up to date. Returns whether the seat must be read again after `period`.
     pub fn hear(&mut self, now: Time, period: Duration) -> bool {
         let seat = self.member.control_page.seat();
+        self.arrived = self.arrived.or(Some(Arrival::at(now)));
         let watch = |reported: Time| Some(period).filter(|_| now.since(reported) <= PATIENCE + period);
         if self.period.take_if(|_| watch(self.reported).is_none()).is_some() {
             seat.set_period(None);
@@ -90,17 +94,11 @@ impl Seated {
         }
         // A bid speaks for the next few MiB, so it asks for those, and need not wait for a round after each fault.
         let more = if is_busy && demand.gain >= GAIN_MIN { STEP } else { 0 };
-        // A task with a fixed cap does not report its use, without which a shared cgroup's room is not known.
-        let used = if demand.used == 0 && self.member.shared_cgroup != 0 {
-            self.member.control_page.paging().local.total_bytes().min(self.member.floor_bytes)
-        } else {
-            demand.used
-        };
         self.claim = Claim {
             floor: signed(self.member.floor_bytes),
             limit: signed(demand.limit),
             least: signed(demand.least),
-            used: signed(used),
+            used: signed(demand.used),
             wanted: signed(demand.wanted) + more,
             cap,
             held,
@@ -123,8 +121,8 @@ impl Seated {
         let is_queued = self.is_queued();
         // It may have been resized since it started.
         let expected = signed(self.demand.expected.min(if is_queued { u64::MAX } else { self.demand.max }));
-        let entry =
-            Entry { pager, tenant, is_in_cgroup, shared_cgroup, expected, is_queued, claim: self.claim, ..entry };
+        let (claim, arrived) = (self.claim, self.arrived.unwrap_or_default());
+        let entry = Entry { pager, tenant, is_in_cgroup, shared_cgroup, expected, is_queued, arrived, claim, ..entry };
         if let Some(place) = self.place.filter(|_| entry != self.entry) {
             self.entry = entry;
             ledger.write(place, entry);

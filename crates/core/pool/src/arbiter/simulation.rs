@@ -14,7 +14,7 @@ const MIB: u64 = 1 << 20;
 const SIZE: u64 = 400 * MIB;
 const TICK: Duration = Duration::from_millis(2);
 const PERIOD: Duration = Duration::from_millis(4);
-/// What a pager fills or evicts in a tick.
+/// What a pager fills in a tick, and evicts unless its link is full.
 const PACE: u64 = MIB;
 
 #[derive(Default)]
@@ -22,15 +22,19 @@ pub(super) struct Host {
     alive: BTreeSet<Process>,
     cgroup_spare: Option<i64>,
     shared_spare: Option<i64>,
+    eviction_costs: bool,
+    /// Whether `/proc` cannot be read.
+    is_blind: bool,
 }
 
 impl Surroundings for Host {
     fn is_alive(&self, process: Process) -> bool {
-        self.alive.contains(&process)
+        self.is_blind || self.alive.contains(&process)
     }
 
-    fn spare(&self) -> Spare {
-        Spare { host: 1 << 40, cgroup: self.cgroup_spare }
+    fn spare(&self) -> Option<Spare> {
+        Some(Spare { host: 1 << 40, cgroup: self.cgroup_spare, eviction_costs: self.eviction_costs })
+            .filter(|_| !self.is_blind)
     }
 
     fn spare_around(&self, _: Process) -> Option<i64> {
@@ -43,7 +47,7 @@ impl Surroundings for Host {
 }
 
 pub(super) fn empty_ledger() -> Ledger {
-    Ledger::new(Arc::new(Vec::from_iter((0..Ledger::WORDS).map(|_| AtomicU64::new(0)))))
+    Ledger::create(Arc::new(Vec::from_iter((0..Ledger::WORDS).map(|_| AtomicU64::new(0)))))
 }
 
 struct Blade {
@@ -63,6 +67,10 @@ struct Pager {
     size: u64,
     worth: u32,
     used: u64,
+    /// What it evicts in a tick, which is nothing while the rack refuses its pages.
+    pace: u64,
+    /// What it has beside `used` and with no grant, as its forks' copies. It evicts that first.
+    copies: u64,
     demand: Demand,
     cap: u64,
     stopped_until: Time,
@@ -76,13 +84,30 @@ impl Pager {
         if sees_grant {
             (obeyed, self.cap) = (page.seat().grant().serial, page.seat().grant().cap);
         }
-        self.used = self.size.min(self.cap).clamp(self.used.saturating_sub(PACE), self.used + PACE);
+        let pace = self.pace.saturating_sub(self.copies);
+        self.copies = self.copies.saturating_sub(self.pace);
+        self.used = self.size.min(self.cap).clamp(self.used.saturating_sub(pace), self.used + PACE);
         let is_busy = self.used < self.size;
         let gain = if is_busy { self.worth } else { 0 };
-        let (used, wanted, held) = (self.used, self.size.min(self.used + 4 * PACE), self.used.max(self.cap));
-        let new =
-            Demand { obeyed, limit: BYTES_MAX, used, wanted, held, gain, loss: gain, is_busy, ..Demand::default() };
-        page.set_paging(&Paging { stall_share: Share::of(1.0 - used as f64 / self.size as f64), ..Paging::default() });
+        let [used, wanted, held] =
+            [self.used, self.size.min(self.used + 4 * PACE), self.used.max(self.cap)].map(|it| it + self.copies);
+        let least = if self.pace == 0 { used + used / 4 } else { 0 };
+        let new = Demand {
+            obeyed,
+            limit: BYTES_MAX,
+            least,
+            used,
+            wanted,
+            held,
+            gain,
+            loss: gain,
+            is_busy,
+            ..Demand::default()
+        };
+        page.set_paging(&Paging {
+            stall_share: Share::of(1.0 - self.used as f64 / self.size as f64),
+            ..Paging::default()
+        });
         (std::mem::replace(&mut self.demand, new) != new || is_busy) && page.seat().set_demand(&new)
     }
 
@@ -148,7 +173,20 @@ impl World {
         *due = self.now;
         let (blade, size, (used, demand, cap, stopped_until, has_had_floor)) =
             (arbiter.blank.owner, size * MIB, Default::default());
-        self.pagers.push(Pager { id, member, blade, size, worth, used, demand, cap, stopped_until, has_had_floor });
+        self.pagers.push(Pager {
+            id,
+            member,
+            blade,
+            size,
+            worth,
+            used,
+            pace: PACE,
+            copies: 0,
+            demand,
+            cap,
+            stopped_until,
+            has_had_floor,
+        });
     }
 
     fn end(&mut self, pager: usize) {
@@ -178,11 +216,11 @@ impl World {
                 "the tasks can have {} MiB",
                 exposure / MIB
             );
-        }
-        for pager in &mut self.pagers {
-            let has_floor = pager.member.control_page.seat().grant().cap >= pager.member.floor_bytes;
-            assert!(has_floor || !pager.has_had_floor, "task {} has lost its floor", pager.id);
-            pager.has_had_floor = has_floor;
+            for pager in &mut self.pagers {
+                let has_floor = pager.member.control_page.seat().grant().cap >= pager.member.floor_bytes;
+                assert!(has_floor || !pager.has_had_floor, "task {} has lost its floor", pager.id);
+                pager.has_had_floor = has_floor;
+            }
         }
     }
 
@@ -220,7 +258,7 @@ impl World {
         let floors = self.pagers.iter().map(|it| it.member.floor_bytes / MIB).sum::<u64>();
         let (floor, size) = (self.random.random_range(1..120), self.random.random_range(1..300));
         let worth = self.random.random_range(0..50_000);
-        match (self.random.random_range(0..12), self.pagers.get_mut(pager)) {
+        match (self.random.random_range(0..16), self.pagers.get_mut(pager)) {
             (0, _) => self.blades[blade].paused_until = until,
             (1, _) => self.blades[blade] = self.new_blade(Some(me)),
             (2, _) if self.random.random_bool(0.3) => {
@@ -230,6 +268,10 @@ impl World {
             (3 | 4, Some(pager)) => pager.stopped_until = until,
             (5, Some(pager)) => (pager.size, pager.worth) = (size * MIB, worth),
             (6..=8, Some(_)) if is_between_rounds => self.end(pager),
+            (9, Some(pager)) => pager.pace = [0, PACE / 64][usize::from(worth % 2 == 0)],
+            (10, Some(pager)) => pager.pace = PACE,
+            (11, Some(pager)) => pager.copies = pager.used / 4,
+            (12, _) => self.host.is_blind ^= true,
             (_, None) if (floors + floor) * MIB <= SIZE => self.start(blade, floor, size, worth),
             _ => {}
         }
@@ -246,7 +288,8 @@ fn the_total_and_the_floors_hold_under_any_faults_and_all_floors_are_met_after_t
             let gap = world.random.random_range(0..60);
             world.run(gap);
         }
-        world.interleaves = false;
+        (world.interleaves, world.host.is_blind) = (false, false);
+        world.pagers.iter_mut().for_each(|it| it.pace = PACE);
         while let Some(orphan) = world.pagers.iter().position(|it| !world.host.is_alive(it.blade)) {
             world.end(orphan);
         }
@@ -399,6 +442,28 @@ fn tasks_in_the_blades_cgroup_share_its_room_and_others_are_not_bound_by_it() {
     }
     let caps = world.caps();
     assert!((95..=100).contains(&(caps[0] + caps[1])) && caps[2] >= 200, "{caps:?}");
+}
+
+#[test]
+fn an_unused_floor_is_not_lent_and_takes_back_only_its_size_however_much_evictions_cost() {
+    for eviction_costs in [false, true] {
+        let mut world = World::new(0, 2);
+        world.ledger.set_size(None);
+        world.host.eviction_costs = eviction_costs;
+        let play = |world: &mut World, copies: u64| {
+            for _ in 0..1000 {
+                let taken: u64 = world.pagers.iter().map(|it| it.used + (it.size - it.used) * copies).sum();
+                world.host.cgroup_spare = Some(signed(300 * MIB) - signed(taken));
+                world.tick();
+            }
+        };
+        world.start(0, 10, 280, 200);
+        play(&mut world, 0);
+        assert_eq!(world.pagers[0].used, 280 * MIB);
+        world.start(1, 100, 1, 200);
+        play(&mut world, 2 * u64::from(eviction_costs));
+        assert!((195..=200).contains(&world.caps()[0]) && world.caps()[1] == 100, "{:?}", world.caps());
+    }
 }
 
 #[test]

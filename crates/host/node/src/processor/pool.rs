@@ -16,9 +16,11 @@ use fatewire_sys::thread::Tid;
 use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{TaskId, TenantId, Time};
+use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use std::cell::Cell;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -59,7 +61,7 @@ impl Pool {
             Some(file) => (map(&file)?, file),
             None => find_ledger(config, part).context("cannot open the pool of local memory")?,
         };
-        let me = identify(Tid::own_process()).context("cannot read this process's start time")?;
+        let me = identify(Tid::own_process())?.context("cannot read this process's start time")?;
         let has_memory_blades = config.local().any(|it| it.kind == PartKind::Memory);
         let memory = Arc::new(HostMemory::find());
         let host = Host { has_memory_blades, memory: memory.clone(), is_unlimited_until: Cell::default() };
@@ -103,8 +105,21 @@ impl Pool {
     }
 }
 
-fn map(file: &OwnedFd) -> io::Result<Ledger> {
-    Ok(Ledger::new(Arc::new(SharedWords::open(file, Ledger::WORDS)?)))
+fn map(file: &OwnedFd) -> anyhow::Result<Ledger> {
+    let words = usize::try_from(rustix::fs::fstat(file)?.st_size)? / size_of::<AtomicU64>();
+    Ledger::open(Arc::new(SharedWords::open(file, words)?)).context(
+        "the host's other processor blades run a release that lays it out differently; stop them all, and start them with one release",
+    )
+}
+
+/// Takes an error that shows that a process, or its descriptor, has gone for an answer. Any other proves nothing.
+fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound || Errno::from_io_error(&error) == Some(Errno::SRCH) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 /// Opens the ledger of another processor blade of this host, or makes one if none has it.
@@ -114,28 +129,38 @@ fn find_ledger(config: &Config, part: &Part) -> anyhow::Result<(Ledger, OwnedFd)
     let turn = File::open(config.folder.secrets())?;
     turn.lock()?;
     let now = Config::load(config.folder.root()).unwrap_or_else(|_| config.clone());
-    let others = now.local().filter(|it| it.kind == PartKind::Processor && it.name != part.name);
-    let pids = others.filter_map(|it| fatewire_cluster::lock::holder(&config.folder, &it.name).ok()?);
+    for other in now.local().filter(|it| it.kind == PartKind::Processor && it.name != part.name) {
+        let pid = fatewire_cluster::lock::holder(&config.folder, &other.name)?;
+        if let Some(file) = pid.map(ledger_of).transpose()?.flatten() {
+            return Ok((map(&file)?, file));
+        }
+    }
+    let (words, file) = SharedWords::create(NAME, Ledger::WORDS)?;
+    let ledger = Ledger::create(Arc::new(words));
+    ledger.set_size(now.local_pool);
+    Ok((ledger, file))
+}
+
+/// Opens the ledger's file that a process has.
+fn ledger_of(pid: impl std::fmt::Display) -> io::Result<Option<OwnedFd>> {
     let link = format!("/memfd:{NAME} (deleted)");
-    let mut descriptors = pids.filter_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).ok()).flatten().flatten();
-    let found = descriptors.find_map(|it| {
-        fs::read_link(it.path()).ok().filter(|target| target.as_os_str() == &*link)?;
-        let file = File::options().read(true).write(true).open(it.path()).ok()?.into();
-        Some((map(&file).ok()?, file))
-    });
-    let create = || {
-        let (words, file) = SharedWords::create(NAME, Ledger::WORDS)?;
-        let ledger = Ledger::new(Arc::new(words));
-        ledger.set_size(now.local_pool);
-        Ok((ledger, file))
-    };
-    found.map_or_else(create, Ok)
+    let descriptors = unless_gone(fs::read_dir(format!("/proc/{pid}/fd")))?.into_iter().flatten().flatten();
+    let found = descriptors.map(|it| it.path()).find(|it| fs::read_link(it).is_ok_and(|to| to.as_os_str() == &*link));
+    let file = found.map(|path| unless_gone(File::options().read(true).write(true).open(path))).transpose()?;
+    Ok(file.flatten().map(OwnedFd::from))
 }
 
 /// A process by its id and its start time, unless it has ended.
-fn identify(id: Tid) -> Option<Process> {
-    proc::state(id).filter(|state| !matches!(state, 'Z' | 'X'))?;
-    Some(Process(proc::start_time(id).ok()? << 32 | u64::from(id.0.cast_unsigned())))
+fn identify(id: Tid) -> io::Result<Option<Process>> {
+    let Some(status) = unless_gone(proc::read(id, "status"))? else { return Ok(None) };
+    let start =
+        unless_gone(proc::start_time(id))?.filter(|_| !matches!(proc::word_after(&status, "State:"), Some("Z" | "X")));
+    Ok(start.map(|start| Process(start << 32 | by_id_alone(id).0)))
+}
+
+/// A process whose start time could not be read. It counts as alive while any process has its id.
+fn by_id_alone(id: Tid) -> Process {
+    Process(id.0.cast_unsigned().into())
 }
 
 #[allow(clippy::cast_possible_truncation, reason = "the id is the lower half")]
@@ -156,22 +181,21 @@ impl Host {
         if now() < self.is_unlimited_until.get() {
             return None;
         }
-        let tightest = self.memory.cgroup_ceilings(Tid::own_process()).into_iter().min_by_key(|it| self.spare_of(*it));
+        let tightest = self.memory.cgroup_ceilings(Tid::own_process()).into_iter().min_by_key(|it| spare_of(*it));
         self.is_unlimited_until.set(if tightest.is_none() { now() + CGROUP_PERIOD } else { Time(0) });
         tightest
     }
+}
 
-    fn spare_of(&self, ceiling: Ceiling) -> i64 {
-        // Half a slack more than the reserve, so that loans alone never make the host short.
-        let bytes = ceiling.available.cast_signed() - (ceiling.slack() * 5 / 2).cast_signed();
-        // With memory blades on this host, an eviction can take more of it than it frees.
-        if self.has_memory_blades { bytes.max(0) } else { bytes }
-    }
+/// Half a slack more than the reserve stays free, so that loans alone never make the host short.
+fn spare_of(ceiling: Ceiling) -> i64 {
+    ceiling.available.cast_signed() - (ceiling.slack() * 5 / 2).cast_signed()
 }
 
 impl Surroundings for Host {
     fn is_alive(&self, process: Process) -> bool {
-        identify(id_of(process)) == Some(process)
+        let id = id_of(process);
+        identify(id).map_or(true, |found| found.is_some_and(|it| it == process || process == by_id_alone(id)))
     }
 
     fn spare_around(&self, pager: Process) -> Option<i64> {
@@ -179,9 +203,9 @@ impl Surroundings for Host {
         Some(ceiling.available.cast_signed() - ceiling.margin().cast_signed())
     }
 
-    fn spare(&self) -> Spare {
-        let [host, cgroup] = [HostMemory::of_host(), self.cgroup()].map(|it| it.map(|it| self.spare_of(it)));
-        Spare { host: host.unwrap_or(0), cgroup }
+    fn spare(&self) -> Option<Spare> {
+        let (host, cgroup) = (spare_of(HostMemory::of_host()?), self.cgroup().map(spare_of));
+        Some(Spare { host, cgroup, eviction_costs: self.has_memory_blades })
     }
 
     fn ring(&self, bell: &AtomicU64) {
@@ -223,7 +247,7 @@ impl Shell {
             Order::Seat { task, control_page, pager, tenant, floor_bytes, shared_cgroup } => {
                 let has = |own: Ceiling| self.host.memory.cgroup_ceilings(pager).iter().any(|it| it.total == own.total);
                 let is_in_cgroup = self.host.cgroup().is_some_and(has);
-                let pager = identify(pager).unwrap_or_default();
+                let pager = identify(pager).map_or(by_id_alone(pager), Option::unwrap_or_default);
                 self.arbiter
                     .seat(task, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup, shared_cgroup });
             }

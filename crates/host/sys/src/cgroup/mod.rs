@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
+use crate::host_memory::{Ceiling, HostMemory};
 use crate::thread::Tid;
 
 /// A mounted hierarchy of cgroups.
@@ -83,6 +84,11 @@ impl MemoryCgroup {
     /// Its own limit. The first version gives a huge one for none.
     pub fn limit(&self) -> Option<u64> {
         self.read(["memory.max", "memory.limit_in_bytes"]).trim().parse().ok()
+    }
+
+    /// Its own ceiling, if it has one.
+    pub fn ceiling(&self) -> Option<Ceiling> {
+        Ceiling::of_cgroup(&self.0, task::is_unified(&self.0), HostMemory::of_host()?.total)
     }
 
     /// Whether it has been full, and the kernel has killed one of its processes for want of memory.

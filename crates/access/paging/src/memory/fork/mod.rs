@@ -5,6 +5,7 @@
 //! it, and it is then removed from all the spaces and stored once.
 
 pub mod family;
+mod overrun;
 mod sharing;
 
 use std::sync::Arc;

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use fatewire_sys::proc;
 
+use super::overrun::Overrun;
 use crate::cap::budget::Budget;
 use crate::memory::space::Space;
 use crate::pager::Pager;
@@ -38,6 +39,8 @@ pub struct Sharing {
     /// Whether the thread is parked with no timeout.
     is_resting: AtomicBool,
     thread: Mutex<Option<Thread>>,
+    /// See [`Pager::is_overrun`].
+    pub(super) held_until: Mutex<Option<Instant>>,
 }
 
 impl Sharing {
@@ -80,29 +83,47 @@ impl Sharing {
 
     fn follow(&self, pager: &Arc<Pager>) {
         let (budget, mut least, mut period) = (&pager.ledger.budget, PERIOD_MIN, PERIOD_MIN);
+        let mut overrun = Overrun::new();
         while !pager.servers.is_shut_down() {
             self.is_resting.store(false, Relaxed);
             self.is_called.store(true, Relaxed);
-            std::thread::park_timeout(least);
+            pause(pager, &mut overrun, least, || false);
             if self.matters(budget) {
                 let (began, changes) = (Instant::now(), budget.sharing_changes());
-                let measured = measure(pager);
+                let suspected = overrun.suspected;
+                let measured = measure(pager, &mut overrun);
                 if measured == Some(0) {
                     self.unshared_at.store(changes[0], Relaxed);
                 }
                 let error = measured.map(|count| budget.correct_shared(count, changes, error_max(budget)));
+                error.into_iter().for_each(|copies| overrun.settle(pager, suspected, copies));
                 least = (began.elapsed() * PERIOD_PER_COST).max(PERIOD_MIN);
                 let is_steady = error.is_some_and(|error| error.abs() <= error_max(budget) / 2);
                 period = if is_steady { (period * 3 / 2).clamp(least, PERIOD_MAX.max(least * 10)) } else { least };
             }
             self.count.store(budget.shared(), Relaxed);
             pager.make_room();
-            let rests = !self.matters(budget);
+            let rests = !self.matters(budget) && !overrun.is_on();
             self.is_resting.store(rests, Relaxed);
             self.is_called.store(false, Relaxed);
-            if !pager.servers.is_shut_down() {
-                std::thread::park_timeout(if rests { Duration::MAX } else { period.saturating_sub(least) });
+            if rests && !pager.servers.is_shut_down() {
+                overrun = Overrun::new();
+                std::thread::park();
+            } else if !overrun.is_urgent(budget) {
+                pause(pager, &mut overrun, period.saturating_sub(least), || self.is_called.load(Relaxed));
             }
+        }
+    }
+}
+
+/// Watches for an overrun until `span` has passed, a measurement is urgent, or the thread `is_called`.
+fn pause(pager: &Pager, overrun: &mut Overrun, span: Duration, is_called: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !pager.servers.is_shut_down() {
+        std::thread::park_timeout(overrun.look(pager).min(span.saturating_sub(began.elapsed())));
+        overrun.look(pager);
+        if began.elapsed() >= span || is_called() || overrun.is_urgent(&pager.ledger.budget) {
+            return;
         }
     }
 }
@@ -113,10 +134,11 @@ fn error_max(budget: &Budget) -> i64 {
 
 /// Counts each shared page once for every sharer after the first. Returns `None` if a large process could not be read
 /// because it is starting or exiting.
-fn measure(pager: &Pager) -> Option<i64> {
+fn measure(pager: &Pager, overrun: &mut Overrun) -> Option<i64> {
     let mut kib = 0;
     for space in pager.all_spaces() {
         let Some(family) = space.family.get().filter(|family| family.has_several()) else { continue };
+        overrun.look(pager);
         let sizes = match sizes(&space) {
             Ok(sizes) => sizes,
             // A non-dumpable process cannot be measured, so its pages are charged in full.

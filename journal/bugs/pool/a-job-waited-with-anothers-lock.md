@@ -1,0 +1,15 @@
+# A job waited for its turn while others waited for it (report-14, pool-13)
+
+Found by a model tester, and fixed by a model.
+
+**How it showed.** A server waited 19 s for a lock, and two jobs joined by FIFOs ran 16 times slower than under fixed caps.
+
+**Cause.** Only a socket kept a task from yielding.
+
+**Fix.** So do a lock and a pipe from outside, which are looked for again while it waits. And a task yields only after 0.3 s of work without a sleep, which covers partners of any other kind unless they answer at once.
+The server then waited 2.4 s, and the pair did 841 rounds against 489 under fixed caps.
+Sparing only locks with waiters would take `/proc/locks`, which stops all of the host's locking, and misses those that poll. Removing turns would take the model's slowdown from 1.44 to 2.24.
+
+**Cost.** A job that holds a lock for its whole life, as on a database's file, thrashes when it is outbid. The benchmark's crowds were not timed again.
+
+**Tests.** `report/a-job-waits-for-its-turn-with-a-servers-lock.py`, `pool/jobs-that-need-each-other-crawl-in-turns.py`, and a test in `clients.rs`.

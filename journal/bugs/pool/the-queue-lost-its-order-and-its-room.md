@@ -1,0 +1,13 @@
+# The queue lost its order and its room (pool-5, pool-6)
+
+Found by a model tester, and fixed by a model.
+
+**How it showed.** `exec fatewire run --queue` went first, and under a blade's cgroup all jobs started at once.
+
+**Cause.** Jobs were sorted by the start of their process, and saw only the host's total.
+
+**Fix.** They are sorted by their first round in the pool, and need room in every group that they are in. The time shares a word with the bell's number, which earlier releases read modulo their count.
+
+**Cost.** None.
+
+**Tests.** `pool/a-job-from-an-older-process-jumps-the-queue.py`, `pool/the-queue-ignores-the-blades-cgroup.py`, and the tests in `queue.rs`.
