@@ -25,12 +25,12 @@ Each has a file in `journal/bugs`, and a script of the same name with a control.
 
 ## What held
 
-- Seven random runs filled small ext4 disks under storage blades and backups, and four of them also under controller replicas and logs. They took snapshots, clones, resizes, restores, kills, `restart`, `down` and `up`. A model checked 7.4 million page reads and 31,000 writes, and found nothing wrong or lost. No rack was sealed. None of 2,780 one-page writes that got `ENOSPC` changed its page.
+- Seven random runs filled small ext4 disks under storage blades and backups, and four of them also under controller replicas and logs. They took snapshots, clones, resizes, restores, kills, `restart`, `down` and `up`. A model checked 7.4 million page reads and 31,000 writes, and found nothing wrong or lost. No rack was sealed. No later read showed any of 2,780 one-page writes that got `ENOSPC`.
 - Four runs filled one disk under the whole cluster from 8 to 24 volumes at once. No part exited, and the rack started again after a kill.
 - One upgrade and nine other rounds of `down` and `up` on three hosts, in turn, staggered and at once, kept six services' synced writes and last saves. The services had volumes or a mount, and backups ran in between.
 - 314 clones and backups of mounted volumes had every unsynced write, and the backups were of one moment. Meanwhile the service kept its memory through 59 moves, 25 resizes, and kills and restarts of blades, switches and leaders.
 - 95 volumes with odd sizes and growths matched a model after backup, restore and clone.
-- Thirteen growths of ext4, up to 20 TiB, kept their files and passed `e2fsck`.
+- Twelve resizes under ext4, up to 20 TiB, kept its files and passed `e2fsck`.
 - Of 123 damaged logs of a lone controller replica, 83 were refused, and the rest answered as before.
 - 3,500 volumes with the longest names were saved and restored.
 
