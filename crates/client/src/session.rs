@@ -50,6 +50,8 @@ pub(crate) struct Session {
 
 struct Inbox {
     buffer: Vec<u8>,
+    /// The message in the last [`FromProcessor::Enclosure`].
+    enclosed: Option<FromProcessor>,
     answer: Option<Result<Answer, Refusal>>,
     /// Whether that is worth waiting for without a timeout. See [`FromProcessor::Insisting`].
     is_insisting: bool,
@@ -63,6 +65,7 @@ impl Session {
     pub fn new(socket: PacketSocket, processor: &str, call_timeout: Duration) -> Self {
         let inbox = Inbox {
             buffer: vec![0; PACKET_BYTES_MAX],
+            enclosed: None,
             answer: None,
             is_insisting: false,
             channel_answer: None,
@@ -236,8 +239,15 @@ impl Session {
                 Received::End => (None, None),
                 Received::Packet(length, file) => (decode(&inbox.buffer[..length]).ok(), file),
             };
+            let message = if message == Some(FromProcessor::Enclosed) { inbox.enclosed.take() } else { message };
             match message {
-                Some(FromProcessor::Ring | FromProcessor::Stopping(_) | FromProcessor::Stopped(_)) => {}
+                Some(FromProcessor::Enclosure) => inbox.enclosed = Some(open_enclosure(file)),
+                Some(
+                    FromProcessor::Ring
+                    | FromProcessor::Enclosed
+                    | FromProcessor::Stopping(_)
+                    | FromProcessor::Stopped(_),
+                ) => {}
                 Some(FromProcessor::PrivilegedChannel(done)) => inbox.channel_answer = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
                     match (&answer, self.control_page(), file) {
@@ -277,6 +287,14 @@ impl Session {
             }
         }
     }
+}
+
+/// The answer in a [`FromProcessor::Enclosure`]. Its file is missing if this process has no descriptor left.
+fn open_enclosure(file: Option<OwnedFd>) -> FromProcessor {
+    let mut bytes = Vec::new();
+    let read = file.and_then(|file| io::Read::read_to_end(&mut std::fs::File::from(file), &mut bytes).ok());
+    let unread = || FromProcessor::Answer(Err(Refusal::Full("a long answer could not be read".into())));
+    read.and_then(|_| decode(&bytes).ok()).unwrap_or_else(unread)
 }
 
 impl AsFd for Session {

@@ -7,7 +7,7 @@ then read as zeros if the last was locked. It showed every time, traced and untr
 
 `Discard::finish` took every `EINVAL` for a discard that stopped at the first mapping which would refuse it, and dropped the remote pages before that. Such calls are now recognised at their entry, and not followed.
 
-The same guess errs the other way. `first_refusal` counts a sealed, read-only mapping of a file as refusing, which Linux 7.3 does not. If a later mapping does refuse, the remote pages between
-the two keep their contents, and natively they are zeros. That has no script.
+The same guess erred the other way. `first_refusal` counted a sealed, read-only mapping of a file as refusing, which Linux 7.3 does not. If a later mapping did refuse, the remote pages between
+the two kept their contents. It now passes over those, which `paged/a-discard-passes-a-sealed-file.py` tests.
 
 **Test.** `paged/a-refused-discard-zeroes-remote-pages.py`.

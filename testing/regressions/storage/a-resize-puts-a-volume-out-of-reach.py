@@ -1,18 +1,7 @@
-"""A volume that `volume resize` has grown must still give its data.
+"""A volume that `volume resize` has grown must still give its data, also when its extents no longer fit in one packet.
 
-Promise: a resize "adds room, which reads as zeros", and "a volume cannot shrink" (docs/snapshots.md).
-
-Each growth adds extents, and a spread volume gets one for each pipeline. Past some thousands the rack still takes the resize, and
-calls the volume `healthy`. But no task can map it, so nothing reaches its data again. `backup` then fails, and saves no tenant.
-
-Here it grows to 128 TiB at once, on blades of that size. In MODE=steps a spread one grows to a few GiB in small steps.
-
-Cause (read): `check_size` (crates/core/processor/src/calls.rs) refuses a mapping whose extents do not fit in one packet, and
-`grow_volume` (crates/core/control-state/src/regions.rs) knows no such bound. Nor does `volume create`.
-
-CONTROL=1 grows it a tenth as much."""
-# expected to fail: A volume that is resized to some thousands of extents, by its size or by many small steps, can never be mapped again, and every backup of its rack fails.
-# loss: lost data
+Here it grows to 128 TiB at once, on blades of that size. In MODE=steps a spread one grows to a few GiB in small steps. CONTROL=1 grows
+it a tenth as much."""
 # variants: MODE=steps
 
 from harness import CONTROL, MIB, MODE, Rack, main, say

@@ -236,7 +236,7 @@ impl<H: Host> Processor<H> {
         let welcome = Answer::Welcome(Box::new(welcome));
         self.volumes.drop_ended(|| self.host.can_keep_file());
         let new_control_page = |()| self.host.new_control_page(client, &admission.maps).map_err(Refusal::Fenced);
-        let control_page = match check_size(&welcome).and_then(new_control_page) {
+        let control_page = match check_size(&welcome, &admission.maps).and_then(new_control_page) {
             Ok(control_page) => control_page,
             Err(refusal) => {
                 self.ends.add(now, (id, TaskEnd::Confirmed));
@@ -296,16 +296,9 @@ impl<H: Host> Processor<H> {
     }
 
     /// Answers a task's `Map`, `Grow` or `Shrink`, or its `Unmap` of the mapping `unmapped`.
-    pub(crate) fn mapping_answered(&mut self, now: Time, id: TaskId, unmapped: Option<MapId>, outcome: Outcome) {
+    pub(crate) fn mapping_answered(&mut self, id: TaskId, unmapped: Option<MapId>, outcome: Outcome) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let answer = match (outcome, unmapped) {
-            (Ok(Reply::Attached(attachment)), None)
-                if let Err(full) = check_size(&Answer::Attached(attachment.clone())) =>
-            {
-                // The task never learns of a new mapping, so it must not depend on it. A private region stays mapped.
-                self.uplink.propose(now, Command::Unmap { task: id, mapping: attachment.mapping });
-                Err(full)
-            }
             (Ok(Reply::Attached(attachment)), None) => {
                 task.attach(&attachment);
                 self.volumes.drop_ended(|| !attachment.durable || self.host.can_keep_file());
@@ -389,9 +382,9 @@ impl<H: Host> Processor<H> {
     }
 }
 
-/// Checks that `answer` fits in one packet.
-fn check_size(answer: &Answer) -> Result<(), Refusal> {
-    if encode(&FromProcessor::Answer(Ok(answer.clone()))).len() > PACKET_BYTES_MAX {
+/// Checks that `answer` fits in one packet if it has several `maps`. One alone always goes, since a volume cannot shrink.
+fn check_size(answer: &Answer, maps: &[fatewire_wire::command::Attachment]) -> Result<(), Refusal> {
+    if maps.len() > 1 && encode(&FromProcessor::Answer(Ok(answer.clone()))).len() > PACKET_BYTES_MAX {
         return Err(Refusal::Full("those regions have too many extents for one answer; map them one at a time".into()));
     }
     Ok(())

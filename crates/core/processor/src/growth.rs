@@ -31,7 +31,7 @@ impl<H: Host> Processor<H> {
                 outcome = Err(Refusal::Fenced(FORGOTTEN.into()));
             }
         }
-        self.mapping_answered(now, id, None, outcome);
+        self.mapping_answered(id, None, outcome);
     }
 }
 

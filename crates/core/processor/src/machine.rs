@@ -215,7 +215,7 @@ impl<H: Host> Processor<H> {
                 self.unclaimed_rows.admission_answered(request.serial);
             }
             Some(Proposal::Call(client)) => self.answer(client, outcome.map(fatewire_wire::local::Answer::of)),
-            Some(Proposal::Attach(id)) => self.mapping_answered(now, id, None, outcome),
+            Some(Proposal::Attach(id)) => self.mapping_answered(id, None, outcome),
             Some(Proposal::Growth(id)) => self.growth_answered(now, id, outcome),
             Some(Proposal::Unmap(id, mapping)) => self.unmap_answered(now, id, mapping, outcome),
             Some(Proposal::Condemn(tasks)) => {

@@ -57,7 +57,7 @@ impl<H: Host> Processor<H> {
     pub(crate) fn unmap_answered(&mut self, now: Time, id: TaskId, mapping: MapId, outcome: Outcome) {
         match self.pending.follow(now, id, &outcome) {
             Ok(again) => self.pending.unmaps.add(again, (id, mapping)),
-            Err(refusal) => self.mapping_answered(now, id, Some(mapping), refusal.map_or(outcome, Err)),
+            Err(refusal) => self.mapping_answered(id, Some(mapping), refusal.map_or(outcome, Err)),
         }
     }
 

@@ -173,6 +173,10 @@ pub enum FromProcessor {
     VolumeNews(crate::cut::VolumeNews),
     /// The task's call will be answered only when the controller has a majority, however long that takes.
     Insisting,
+    /// The packet carries a file with a message that is too long for a packet. [`FromProcessor::Enclosed`] follows.
+    Enclosure,
+    /// Stands for the message in the last enclosure, and carries that message's descriptor.
+    Enclosed,
 }
 
 /// The result of a successful call.

@@ -424,7 +424,7 @@ impl Host for Clients {
         let welcomes = matches!(message, FromProcessor::Answer(Ok(Answer::Welcome(_))));
         let packet = encode(&message);
         let shares = welcomes || matches!(message, FromProcessor::Answer(Ok(Answer::Attached(_))));
-        let sent = client.socket.send(&packet, client.shared.as_ref().filter(|_| shares).map(AsFd::as_fd));
+        let sent = send_any(&client.socket, &packet, client.shared.as_ref().filter(|_| shares).map(AsFd::as_fd));
         match (sent, &message) {
             (Err(error), FromProcessor::Answer(_)) if error.kind() != io::ErrorKind::BrokenPipe => {
                 self.unsent.insert(id, message);
@@ -455,4 +455,16 @@ impl Host for Clients {
             tracing::warn!(pid = self.pid(id), "killed a task's process, which did not do as it was told");
         }
     }
+}
+
+/// Sends a message of any length. After an error it may be sent again.
+fn send_any(socket: &PacketSocket, packet: &[u8], descriptor: Option<std::os::fd::BorrowedFd<'_>>) -> io::Result<()> {
+    if packet.len() <= PACKET_BYTES_MAX {
+        return socket.send(packet, descriptor);
+    }
+    let mut file = std::fs::File::from(rustix::fs::memfd_create("answer", rustix::fs::MemfdFlags::CLOEXEC)?);
+    io::Write::write_all(&mut file, packet)?;
+    io::Seek::rewind(&mut file)?;
+    socket.send(&encode(&FromProcessor::Enclosure), Some(file.as_fd()))?;
+    socket.send(&encode(&FromProcessor::Enclosed), descriptor)
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::{Moving, Update, pages};
+use fatewire_sys::maps::Maps;
 use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 use fatewire_sys::{kernel, proc};
@@ -162,7 +163,12 @@ pub fn first_refusal(id: Tid, range: &Range<u64>, advice: u64) -> Option<u64> {
     let mut mappings = proc::mapping_flags(id).ok()?.into_iter().map(|(addresses, flags)| (pages(addresses), flags));
     let refusing = mappings.find(|(mapping, flags)| {
         let has = |flag| flags.split(' ').any(|other| other == flag);
-        let refuses = (has("lo") && spares_locked) || has("pf") || (has("sl") && !has("wr") && !has("sh"));
+        let is_of_file = || {
+            Maps::open(id.0)
+                .and_then(|it| it.at(mapping.start * PAGE))
+                .is_ok_and(|it| it.is_some_and(|it| it.file.1 != 0))
+        };
+        let refuses = (has("lo") && spares_locked) || has("pf") || (has("sl") && !has("wr") && !is_of_file());
         refuses && mapping.start < range.end && range.start < mapping.end
     });
     refusing.map(|(mapping, _)| mapping.start.max(range.start))
