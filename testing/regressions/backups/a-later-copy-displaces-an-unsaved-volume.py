@@ -1,17 +1,7 @@
 """An incomplete backup must keep the earlier copy of a volume that it cannot save, whatever that volume is called.
 
-Promise: if the earlier backup has that volume, the new one has "the tenant's earlier volumes" (docs/backups.md).
-
-The tenant works on `db@later`, as after the restore of an incomplete backup, and still has `db`. Both are backed up. A page of
-`db@later` then rots on both disks. The next backup says that it has kept the earlier volumes, but has erased `db@later` and put
-`db` under that name. `restore` then gives `db@later` the other volume's data, and exits with 0.
-
-Cause (read): `Share::keep_earlier` (crates/fatewire/src/backup/volumes.rs) drops every earlier volume that has the name of a new
-copy, and `later` (gap.rs) does not look for a free name.
-
-CONTROL=1 calls the volume `db2`."""
-# expected to fail: An incomplete backup erases its earlier copy of a volume named `NAME@later`, and `restore` gives that the data of `NAME`.
-# loss: lost data
+The tenant has `db` and `db@later`, as after the restore of an incomplete backup. A page of the latter rots on both disks.
+CONTROL=1 calls that volume `db2`."""
 
 from harness import CONTROL, need, say
 from regressions.storage.area import main_with_rack

@@ -1,16 +1,6 @@
 """An incomplete backup must leave the folder as restorable as it was.
 
-Promise: `backup` "saves the rest", and `restore` puts that "into a running cluster, which may be a new one" (docs/backups.md).
-
-After a backup, a volume is deleted and its class is removed. Another volume of that tenant then rots, so the next backup keeps the
-tenant's earlier volumes. It saves only the present classes, so `restore` fails with "there is no fate class named gold", and
-restores no tenant's volumes.
-
-Cause (read): `Share::keep_earlier` (crates/fatewire/src/backup/volumes.rs) takes volumes from the earlier manifest, and not
-their classes.
-
-CONTROL=1 keeps the class."""
-# expected to fail: If an incomplete backup keeps an earlier volume whose class has been removed since, `restore` fails until that class is added again.
+It keeps an earlier volume that has been deleted since, and whose class has been removed. CONTROL=1 keeps the class."""
 
 from harness import CONTROL, need
 from regressions.storage.area import main_with_rack

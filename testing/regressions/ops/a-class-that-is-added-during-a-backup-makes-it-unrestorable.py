@@ -1,17 +1,8 @@
 """A backup that exits with 0 must restore into a new cluster, also if a class was added while it ran.
 
-Promise: `restore` puts a backup "into a running cluster, which may be a new one" (docs/backups.md).
-
-While `backup` reads the first tenant's volume, the operator adds a class, and a later tenant makes a volume of it. The backup has
-that volume and not its class. `restore` into a new cluster then fails with "there is no fate class named gold", and restores no
-tenant's volumes.
-
-Cause (read): the specification is saved as of the command's start (crates/fatewire/src/backup/save.rs, `describe`), and each
-tenant's volumes are listed anew at its turn (crates/fatewire/src/backup/volumes.rs:102).
-
+While `backup` reads the first tenant's volume, the operator adds a class, and a later tenant makes a volume of it.
 CONTROL=1 adds the class before the backup."""
 # id: ops-20 at 27a980e6
-# expected to fail: A successful backup does not restore into a new cluster.
 
 from harness import CONTROL, PIPED, Rack, finish, main, need, until
 

@@ -1,17 +1,7 @@
-"""A killed backup's snapshots must leave the disks, however many volumes the tenant has.
-
-Promise: the rack deletes a backup's snapshots "when the command ends, also if it is killed" (docs/backups.md).
-
-A tenant has 4,500 volumes, and `backup` is killed once it has its snapshots. About 400 of those stay on the storage blades as
-"forgotten extents", though the log has lost nothing. They hold all that their sources overwrite from then on, until the operator
-finds them with `volume prune`.
-
-Cause (read): one command deletes all the snapshots (crates/core/control-state/src/cuts.rs, `drop_unheld`), each with a tombstone
-of its own. The rows keep 4,096 (crates/core/control-state/src/regions.rs:178), so the first are gone before any switch sees them.
+"""A killed backup's snapshots must leave the disks, also if the tenant has more volumes than the rows keep tombstones.
 
 CONTROL=1 has 3,000 volumes."""
 # id: ops-9 at 27a980e6
-# expected to fail: A killed backup's snapshots stay on disk.
 
 from harness import CONTROL, PIPED, Rack, main, need, until, wait
 

@@ -1,18 +1,7 @@
 """A volume that is deleted and made again during a backup must be saved, or just left out.
 
-Promise: `backup` gives up only a volume that is lost, forked, on a full disk, or does not serve, and "a volume that is deleted
-before its tenant's turn is just left out" (docs/backups.md).
-
-Each of four jobs deletes its scratch volume and creates it again, over and over. Now and then `backup` exits with 1, and says
-that a healthy volume does not exist. If the earlier backup has that name, the tenant's earlier volumes stay under their own
-names, so a restore gives the old data.
-
-Cause (read): crates/fatewire/src/backup/volumes.rs:106 keeps a hindrance for as long as a volume of that name exists, though
-this one was only that the name was missing for a moment.
-
-CONTROL=1 gives each new volume a new name."""
+Each of four jobs deletes its scratch volume and creates it again, over and over. CONTROL=1 gives each new volume a new name."""
 # id: ops-12 at 27a980e6
-# expected to fail: `backup` calls a healthy volume missing, and keeps old data.
 
 import itertools
 import threading

@@ -1,18 +1,7 @@
 """`backup` must give up a volume that does not serve after 45 s, and save the rest, while its tenant makes and deletes clones.
 
-Promise: if a volume "does not serve ... for 45 s", `backup` "saves the rest, names the volume and the cause, and exits with 1"
-(docs/backups.md).
-
-A build farm clones a volume for each job, and deletes the clone ten seconds later. Another of its volumes has one copy, whose
-blade is down. `backup` then never ends, names no volume, and saves nothing of any tenant.
-
-Cause (read): deleting any of the cut's volumes drops the whole cut (crates/core/control-state/src/regions.rs, `delete`), and
-crates/fatewire/src/backup/volumes.rs:101 orders a new one. The 45 s belong to one cut
-(crates/core/switch/src/supervisor/cuts.rs:185), so they begin again each time.
-
 CONTROL=1 deletes no clone."""
 # id: ops-8 at 27a980e6
-# expected to fail: `backup` still waits after 100 s, and saves nothing.
 
 import time
 

@@ -1,20 +1,7 @@
 """After a host has been added, `run --detach` must not report a failure for a job that it has started.
 
-Promises: `run --detach` prints the task's name once the program has started, and gives 125 if it cannot start or says that it may
-have (docs/services.md). To add a host, `up` is run again only "on the hosts that changed and on those with controller replicas"
-(docs/cluster.md).
-
-Host c is added so. On host b, which has neither changed nor a replica, `run --detach` exits with 125 and "there is no part
-named c-r0-proc0" whenever the rack picks the new blade. The job runs all the same, so a caller that tries again runs it twice.
-`apply` stops halfway with the same words.
-
-Cause (read): `await_first_attempt` looks the blade up in this host's description (crates/fatewire/src/tasks/detach.rs,
-`config.part(&processor)?`), after the service has been committed.
-
-CONTROL=1 also runs `up` again on b."""
+Host b, on which the command runs, has no description of the new host's blade. CONTROL=1 runs `up` again on b, which gives it one."""
 # id: ops-18 at 27a980e6
-# expected to fail: `run --detach` exits with 125, though the job runs.
-# loss: wrong answer
 
 from harness import CONTROL, SpreadRack, main, wait
 

@@ -1,14 +1,5 @@
-"""`what-if --task` must find a tenant's task under that tenant's credentials.
-
-Promise: with a tenant's credentials, commands act as that tenant (docs/operations.md, docs/cluster.md).
-
-It answers "tenant default runs no task named ...", though the task runs.
-
-Cause (read): crates/fatewire/src/operate/domain.rs:60 takes the tenant from `--tenant`, and not from the credentials.
-
-CONTROL=1 also gives `--tenant`."""
+"""`what-if --task` must find a tenant's task under that tenant's credentials. CONTROL=1 also gives `--tenant`."""
 # id: ops-16 at 27a980e6
-# expected to fail: `what-if --task` misses a tenant's own task.
 
 from harness import CONTROL, Rack, main
 

@@ -1,17 +1,9 @@
-"""A region that a cold start has tainted goes on acknowledging writes and answering reads, until its switch hears of the taint.
+"""A region that a cold start has tainted must acknowledge no write that begins after the taint is in `events`.
 
-A region has two extents on separate blades. The replicas, the switches and one blade of the second extent die together. After `controller
-proceed`, `events` shows the taint. Writes to the first extent that begin only then are still acknowledged, for as long as the controller's
-messages take to reach the switch: here 400 ms, by `inject`.
-
-Promises: docs/specification.md ("A broken region answers every request with its cause"). The known issues list this without a test.
-
-Cause (read): `doubt_copies` (control-state/src/doubt.rs:25) commits the taint without a hold at the switch, which a declaration has.
-
-CONTROL=1 taints the region by a writer's crash instead, under the same delay.
+The region has two extents on separate blades. The replicas, the switches and one blade of the second extent die together, and the
+controller's messages take 400 ms to reach the switch. CONTROL=1 taints the region by a writer's crash instead.
 """
 # id: recover-3 at 27a980e6
-# expected to fail: A tainted region acknowledges writes for up to 372 ms (K51).
 
 import signal
 import time

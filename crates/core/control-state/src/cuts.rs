@@ -86,6 +86,11 @@ impl Rack {
             }
             Some(_) => Vec::new(),
             None => {
+                // A volume that has been deleted hinders nothing, though another may have its name by the time that is said.
+                let is_gone = |it: &NewCut| self.region_on(RegionKind::Volume, &it.source).is_err();
+                if self.has(Feature::OwnRecords) && requests.iter().any(is_gone) {
+                    return Err(Refusal::Stale(self.view().version));
+                }
                 let unfit = |it: &NewCut| Some((it.source.clone(), self.check_cut(it).err()?.to_string()));
                 let unfit: Vec<_> = requests.iter().filter_map(unfit).collect();
                 if BTreeSet::from_iter(requests.iter().map(NewCut::target)).len() < requests.len() {
@@ -116,12 +121,26 @@ impl Rack {
         let snapshots = self.index.snapshot_holders.keys().filter(|it| has_ended(it));
         let snapshots: Vec<_> = snapshots.flat_map(|task| self.index.snapshots_of.of(*task)).collect();
         cuts.into_iter().for_each(|id| _ = self.drop_cut(id));
-        for id in snapshots {
-            if self.index.maps_of_region.of(id).next().is_none() {
-                let RegionInfo { tenant, name, .. } = self.state.regions[&id].clone();
-                self.delete(&RegionName { tenant, name }, true).expect("it exists, and is not mapped");
-            }
+        let unmapped =
+            Vec::from_iter(snapshots.into_iter().filter(|id| self.index.maps_of_region.of(*id).next().is_none()));
+        let groups = Vec::from_iter(unmapped.iter().flat_map(|id| self.groups_where(*id, |_| true)));
+        let is_shared = self.has(Feature::OwnRecords);
+        if is_shared {
+            self.add_shared_tombstones(groups, unmapped.iter().copied());
         }
+        for id in unmapped {
+            if !is_shared {
+                self.add_tombstones(&self.groups_where(id, |_| true));
+            }
+            self.forget_deleted(id);
+        }
+    }
+
+    /// Has the storage blades free the `groups` of a cut's `volumes`. The rows keep too few tombstones for each volume to have its
+    /// own, so one also covers the volumes' ids between the groups, which no group ever has.
+    fn add_shared_tombstones(&mut self, groups: Vec<GroupId>, volumes: impl Iterator<Item = RegionId>) {
+        let ids: BTreeSet<_> = groups.into_iter().chain(volumes.map(|it| GroupId(it.0))).collect();
+        self.add_tombstones(&Vec::from_iter(ids));
     }
 
     /// Keeps the command that gave a cut, and may still be following it, from giving it again.
@@ -239,7 +258,8 @@ impl Rack {
     pub(crate) fn drop_cut(&mut self, id: RegionId) -> NewCut {
         let row = self.view().cuts[&id].clone();
         self.record(Change::Cut(id, None));
-        self.add_tombstones(&Vec::from_iter(row.all_groups().map(|(_, new)| new)));
+        let others = row.others.iter().map(|(id, _)| *id).filter(|_| self.has(Feature::OwnRecords)).collect::<Vec<_>>();
+        self.add_shared_tombstones(row.all_groups().map(|(_, new)| new).collect(), others.into_iter());
         row.request
     }
 

@@ -151,7 +151,6 @@ impl Rack {
         }
         let id = self.region_on(RegionKind::named(durable), name)?;
         self.check_unmapped(id)?;
-        self.log_region(id, "was deleted");
         if let Some(nonce) = self.state.regions[&id].origin.as_ref().map(|it| it.nonce)
             && !self.holds_copies(&name.tenant)
         {
@@ -160,10 +159,16 @@ impl Rack {
         if durable && self.follows(RULES_OF_PROTOCOL_3) && !self.may_have_been_put_back(name) {
             self.add_tombstones(&self.groups_where(id, |_| true));
         }
+        self.forget_deleted(id);
+        Ok(())
+    }
+
+    /// Removes the rows of a region or a volume that is not mapped.
+    pub(crate) fn forget_deleted(&mut self, id: RegionId) {
+        self.log_region(id, "was deleted");
         self.cuts_of(id).into_iter().for_each(|cut| _ = self.drop_cut(cut));
         self.unlink_emptied(id);
         self.free_region(id);
-        Ok(())
     }
 
     /// Has the storage blades free their copies of these groups, which are in order.

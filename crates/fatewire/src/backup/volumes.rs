@@ -10,10 +10,15 @@ use crate::operate::Session;
 use anyhow::{Context, ensure};
 use fatewire_client::{Options, Task};
 use fatewire_control_state::inventory::Inventory;
+use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName, Reply};
 use fatewire_wire::cut::NewCut;
 use fatewire_wire::{RackId, TaskId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+/// How long a tenant's cut is ordered again, while deletions keep cancelling it.
+const CANCELLED_MAX: Duration = Duration::from_secs(90);
 
 /// How to create a volume, and whether it is a snapshot.
 type Volume = (NewRegion, bool);
@@ -48,7 +53,7 @@ pub fn save(
         if !share.unsaved.is_empty() {
             closed.with_context(|| format!("cannot save tenant {tenant}"))?;
             let sound = Vec::from_iter(share.volumes.iter().map(|((it, _), _)| it.name.clone()));
-            let kept_since = earlier.and_then(|it| share.keep_earlier(it, saved.rack, &tenant));
+            let kept_since = earlier.and_then(|it| share.keep_earlier(it, saved, &tenant));
             let is_lacking = |name: &&RegionName| share.volumes.iter().all(|((it, _), _)| it.name != **name);
             let lacking = share.unsaved.keys().chain(&sound).filter(is_lacking).map(|it| it.name.clone()).collect();
             saved.gaps.push(Gap { tenant, unsaved: share.unsaved.into_iter().collect(), kept_since, lacking });
@@ -66,17 +71,22 @@ impl Share {
         &mut self,
         session: &mut Session,
         archive: &Archive,
-        saved: &SavedRack,
+        saved: &mut SavedRack,
         tenant: &str,
         holder: TaskId,
     ) -> anyhow::Result<()> {
         let rack = saved.rack;
         let snapshots = self.cut(session, (rack, &saved.inventory), tenant, holder)?;
-        // A volume may have grown since the inventory.
-        let taken = session.current(rack, false)?.volumes.into_iter().filter(|it| it.tenant == TENANT);
-        let sizes: BTreeMap<_, _> = taken.map(|it| (it.name, it.bytes)).collect();
-        for ((mut volume, is_read_only), snapshot) in snapshots {
-            volume.bytes = *sizes.get(&snapshot).context("one of this backup's snapshots has been deleted")?;
+        // A volume may have grown or been made anew since the inventory, so its snapshot says what it is like.
+        let now = inventory(session, rack)?;
+        let taken: BTreeMap<_, _> = now.volumes.iter().map(|(it, _)| (&it.name, it)).collect();
+        // One that has been stopped since may have lost its volumes too.
+        let runs = |name: &String| now.services.iter().any(|it| it.tenant == tenant && it.name == *name);
+        saved.inventory.services.retain(|it| it.tenant != tenant || runs(&it.name));
+        for ((NewRegion { name, .. }, is_read_only), snapshot) in snapshots {
+            let like = taken.get(&working(&snapshot)).context("one of this backup's snapshots has been deleted")?;
+            let volume = NewRegion { name, ..(*like).clone() };
+            add_class(&mut saved.inventory.spec, &volume, &now.spec);
             match pages::save(&session.config, (rack, &snapshot), archive) {
                 Ok((chunks, bytes)) => {
                     self.volumes.push(((volume, is_read_only), chunks));
@@ -98,6 +108,7 @@ impl Share {
         tenant: &str,
         holder: TaskId,
     ) -> anyhow::Result<Vec<(Volume, String)>> {
+        let mut deadline = Instant::now() + CANCELLED_MAX;
         loop {
             let now = inventory(session, rack)?;
             ensure!(now.follows_on(at_start) == Some(true), "the log of rack {rack} has gone back during the backup");
@@ -116,26 +127,54 @@ impl Share {
                 ignores_journal: false,
             };
             let command = Command::CutTogether { holder, requests: snapshots.iter().map(request).collect() };
-            let reply = session.commit_patiently(rack, &command);
-            let Reply::Hindered(hindrances) = reply.with_context(|| format!("cannot save tenant {tenant}"))? else {
-                return Ok(snapshots);
-            };
-            self.unsaved.extend(hindrances);
+            match session.commit_patiently(rack, &command) {
+                Ok(Reply::Hindered(hindrances)) => {
+                    self.unsaved.extend(hindrances);
+                    deadline = Instant::now() + CANCELLED_MAX;
+                }
+                Ok(_) => return Ok(snapshots),
+                Err(error) if !matches!(error.downcast_ref(), Some(Refusal::Stale(_))) => {
+                    return Err(error.context(format!("cannot save tenant {tenant}")));
+                }
+                Err(_) if Instant::now() < deadline => {}
+                Err(_) => {
+                    let why = format!(
+                        "for {CANCELLED_MAX:?}, one of its tenant's volumes was deleted before each snapshot was made"
+                    );
+                    self.unsaved.extend(snapshots.into_iter().map(|((it, _), _)| (it.name, why.clone())));
+                    return Ok(Vec::new());
+                }
+            }
         }
     }
 
     /// Keeps the tenant's volumes of the `earlier` backup if that has an unsaved one, and returns when those were saved.
-    fn keep_earlier(&mut self, earlier: &Manifest, rack: RackId, tenant: &str) -> Option<u64> {
-        let saved = earlier.racks.iter().find(|it| it.rack == rack)?;
+    fn keep_earlier(&mut self, earlier: &Manifest, new: &mut SavedRack, tenant: &str) -> Option<u64> {
+        let saved = earlier.racks.iter().find(|it| it.rack == new.rack)?;
         let old = saved.inventory.volumes.iter().zip(&saved.contents).filter(|((it, _), _)| it.name.tenant == tenant);
         let names: BTreeSet<_> = old.clone().map(|((it, _), _)| &it.name).collect();
         self.unsaved.keys().find(|it| names.contains(it) || names.contains(&later(it)))?;
-        self.volumes.iter_mut().for_each(|((it, _), _)| it.name = later(&it.name));
+        // The tenant may have volumes of such names, as after a restore.
+        let mut taken: BTreeSet<_> =
+            self.volumes.iter().map(|((it, _), _)| &it.name).chain(self.unsaved.keys()).cloned().collect();
+        for ((volume, _), _) in &mut self.volumes {
+            while !taken.insert(volume.name.clone()) {
+                volume.name = later(&volume.name);
+            }
+        }
         let renewed: BTreeSet<_> = self.volumes.iter().map(|((it, _), _)| it.name.clone()).collect();
         let kept = old.filter(|((it, _), _)| !renewed.contains(&it.name));
+        kept.clone().for_each(|((volume, _), _)| add_class(&mut new.inventory.spec, volume, &saved.inventory.spec));
         self.volumes.extend(kept.map(|(volume, chunks)| (volume.clone(), chunks.clone())));
         let gap = saved.gaps.iter().find(|it| it.tenant == tenant);
         Some(gap.and_then(|it| it.kept_since).unwrap_or(earlier.unix_seconds))
+    }
+}
+
+/// Gives `spec` the class of `volume` from `source`, if that was added or removed in between.
+fn add_class(spec: &mut Spec, volume: &NewRegion, source: &Spec) {
+    if let Some((name, class)) = volume.class.as_ref().and_then(|it| source.classes.get_key_value(it)) {
+        spec.classes.entry(name.clone()).or_insert_with(|| class.clone());
     }
 }
 

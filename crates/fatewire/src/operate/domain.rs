@@ -45,7 +45,7 @@ pub struct Why {
     region: bool,
 }
 
-fn seeds(global: &Global, status: &Status, parts: &[String], tasks: &[String]) -> anyhow::Result<Seeds> {
+fn seeds(tenant: &str, status: &Status, parts: &[String], tasks: &[String]) -> anyhow::Result<Seeds> {
     const SUPPOSED: &str = "what if";
     let mut seeds = Seeds::default();
     for name in parts {
@@ -57,9 +57,8 @@ fn seeds(global: &Global, status: &Status, parts: &[String], tasks: &[String]) -
     }
     for name in tasks {
         let mut running = status.tasks.iter().filter(|task| task.state == TaskHealth::Running);
-        let task = running.find(|task| task.name == *name && task.tenant == global.tenant());
-        let task =
-            task.with_context(|| format!("tenant {} runs no task named {name:?} in that rack", global.tenant()))?;
+        let task = running.find(|task| task.name == *name && task.tenant == tenant);
+        let task = task.with_context(|| format!("tenant {tenant} runs no task named {name:?} in that rack"))?;
         seeds.tasks.insert(task.id, Cause::Crashed(SUPPOSED.to_owned()));
     }
     Ok(seeds)
@@ -95,7 +94,7 @@ pub fn what_if_parts(
     rack: RackId,
     parts: &[String],
 ) -> anyhow::Result<Description> {
-    let seeds = seeds(global, &session.current(rack, false)?, parts, &[])?;
+    let seeds = seeds(global.tenant(), &session.current(rack, false)?, parts, &[])?;
     Ok(session.client.what_if(rack, seeds)?)
 }
 
@@ -117,7 +116,7 @@ fn make_forecast(
     for (rack, dying) in &racks {
         let crashing = if named_rack == Some(*rack) { &tasks[..] } else { &[] };
         let status = session.known(*rack, !crashing.is_empty())?;
-        description.append(session.client.what_if(*rack, seeds(global, &status, dying, crashing)?)?);
+        description.append(session.client.what_if(*rack, seeds(&session.tenant(), &status, dying, crashing)?)?);
     }
     parts.extend(hosted.iter().map(|part| part.name.clone()));
     let rack = racks.keys().next().copied().filter(|_| racks.len() == 1);

@@ -98,9 +98,10 @@ pub fn await_first_attempt(
     Placed { service, name, processor }: Placed,
 ) -> anyhow::Result<Result<Placed, u8>> {
     let config = global.config()?;
-    let global = Global { rack: Some(config.part(&processor)?.rack), ..global.clone() };
     // The service exists from here on, so whoever retries after an error could run the program twice.
     let doubt = || format!("the task may have started, as {name}; see `fatewire status` before trying again");
+    let rack = Session::open(global).and_then(|mut it| it.rack_of(&processor)).with_context(doubt)?;
+    let global = Global { rack: Some(rack), ..global.clone() };
     let snapshot = ClusterSnapshot::take(&global, Listing::PARTS).with_context(doubt)?;
     let deadline = Instant::now() + START_TIMEOUT;
     let (processor, progress) = match await_start(&snapshot, &processor, service, deadline) {

@@ -414,7 +414,7 @@ impl Replica {
             let name = peers.name(id).to_owned();
             let report =
                 if id == peers.me { Ok(self.report()) } else { peers.request(id, &Call::Report, deadline).await };
-            let why = if Instant::now() < deadline { Unreached::Down } else { Unreached::Silent };
+            let why = if Instant::now() < deadline && peers.is_gone(id) { Unreached::Down } else { Unreached::Silent };
             (name.clone(), report.map_err(|_| why(name)))
         };
         join_all((0..peers.count()).map(ask)).await.into_iter().collect()

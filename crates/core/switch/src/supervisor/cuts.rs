@@ -19,6 +19,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a backup's cut waits for a mount or an extent, before it names that volume so that the others can be saved.
 const BACKUP_PATIENCE: Duration = Duration::from_secs(45);
 
+/// The least of that time which mounts and databases get, if a cut follows one that was cancelled.
+const PATIENCE_MIN: Duration = Duration::from_secs(5);
+
 enum Stage {
     /// These mounts have yet to write their caches, and are asked at this time. Mapped databases end their transactions.
     WritingCaches(BTreeSet<TaskId>, Time),
@@ -39,11 +42,12 @@ struct Cut {
     /// The groups that could not be held in that attempt.
     failed: BTreeSet<GroupId>,
     patient_until: Time,
+    began: Time,
 }
 
 impl Cut {
-    fn new(row: &CutRow, stage: Stage, patient_until: Time) -> Self {
-        Self { row: row.clone(), attempt: 0, stage, failed: BTreeSet::new(), patient_until }
+    fn new(row: &CutRow, stage: Stage, began: Time, patient_until: Time) -> Self {
+        Self { row: row.clone(), attempt: 0, stage, failed: BTreeSet::new(), patient_until, began }
     }
 
     fn old_groups(&self) -> impl Iterator<Item = GroupId> {
@@ -97,6 +101,8 @@ impl Cut {
 pub struct Cuts {
     cuts: BTreeMap<RegionId, Cut>,
     attempts: u64,
+    /// The deadline of each backup's task. The deletion of any of its volumes cancels a cut, which must not renew that.
+    deadlines: BTreeMap<TaskId, Time>,
 }
 
 fn unrefused(view: &View) -> impl Iterator<Item = (&RegionId, &CutRow)> {
@@ -106,8 +112,12 @@ fn unrefused(view: &View) -> impl Iterator<Item = (&RegionId, &CutRow)> {
 impl Cuts {
     /// The last switch may have used the ids of any cut that is under way.
     pub fn inherit(view: &View) -> Self {
-        let interrupted = |row| Cut::new(row, Stage::Ending(CutEnd::Interrupted, None), Time::NEVER);
-        Self { cuts: unrefused(view).map(|(id, row)| (*id, interrupted(row))).collect(), attempts: 0 }
+        let interrupted = |row| Cut::new(row, Stage::Ending(CutEnd::Interrupted, None), Time::NEVER, Time::NEVER);
+        Self {
+            cuts: unrefused(view).map(|(id, row)| (*id, interrupted(row))).collect(),
+            attempts: 0,
+            deadlines: BTreeMap::new(),
+        }
     }
 
     pub fn cache_written(&mut self, task: TaskId, id: RegionId) {
@@ -179,10 +189,12 @@ impl Cuts {
                 cut.order(groups, |_| CutOrder::Release, io);
             }
         }
+        self.deadlines.retain(|holder, _| view.tasks.contains_key(holder));
         for (id, row) in unrefused(view) {
             self.cuts.entry(*id).or_insert_with(|| {
                 let stage = Stage::WritingCaches(row.volumes().filter_map(|it| it.mount).collect(), now);
-                Cut::new(row, stage, row.holder.map_or(Time::NEVER, |_| now + BACKUP_PATIENCE))
+                let deadline = row.holder.map(|it| *self.deadlines.entry(it).or_insert(now + BACKUP_PATIENCE));
+                Cut::new(row, stage, now, deadline.unwrap_or(Time::NEVER))
             });
         }
         let under_way = self.cuts.values().filter(|it| it.is_under_way());
@@ -204,8 +216,10 @@ impl Cuts {
             // All the answers to the last attempt have come by the time that the next is due.
             if cut.patient_until <= now
                 && !matches!(cut.stage, Stage::Due(at) if at > now)
+                && !matches!(cut.stage, Stage::WritingCaches(..) if now < cut.began + PATIENCE_MIN)
                 && let Some(ending) = cut.lose_patience(groups)
             {
+                cut.row.holder.map(|it| self.deadlines.remove(&it));
                 cut.stage = ending;
             }
             let sources = || cut.row.volumes().map(|it| it.source);

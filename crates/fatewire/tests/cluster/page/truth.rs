@@ -1,12 +1,14 @@
 //! The page says what `status` and `events` say, and nothing that it does not know.
 
-use super::{look_at, task};
+use super::{look_at, request, task};
 use crate::browser::Browser;
 use crate::harness::{Cluster, wait_until};
 use crate::tenant::{SMALL, build, start_churn};
 use fatewire_client::{Options, Task};
 use fatewire_control_state::status::{PartHealth, Role};
+use fatewire_wire::RackId;
 use serde_json::Value;
+use std::time::{Duration, Instant};
 
 /// Waits until the page and `status` both give this as the rack's health.
 #[track_caller]
@@ -54,6 +56,58 @@ fn health_is_that_of_status_and_unknown_without_the_replica() {
             cluster.resume(&replica);
         }
     }
+}
+
+#[test]
+fn the_page_tells_of_missing_room_of_a_stranded_service_and_of_a_wrong_token() {
+    let shape = ["--racks", "2", "--processors", "1", "--memory", "2", "--storage", "3", "--blade-size", "256MiB"];
+    let cluster = Cluster::up_with(&shape);
+    cluster.ok(&["volume", "create", "data", "--size", "64MiB", "--on", "r0-disk0,r0-disk1"]);
+    cluster.ok(&["drain", "r0-disk2"]);
+    std::fs::write(cluster.scratch("spec.toml"), "version = 1\n[class.service]\nrestart = true\n").unwrap();
+    cluster.ok(&["fate", "apply", "spec.toml"]);
+    cluster.ok(&["run", "--detach", "--name", "web", "--fate", "service", "--local", "16MiB", "--", "sleep", "600"]);
+    let (mut browser, _) = look_at(&cluster);
+    browser.wait_text("#rack-load", "of volumes");
+    browser.wait_text("#rack-0 .warn", "short of room");
+    browser.wait_text("#rack-1 .good", "healthy");
+    browser.wait_text("#pools", "totals count every rack");
+    browser.click("#part-r0-disk0");
+    browser.wait_text("#forecast", "would fit on no storage blade");
+    browser.click("#part-r0-proc0");
+    browser.wait_text("#forecast", "1 service could not restart");
+
+    let link = cluster.ok(&["page"]);
+    browser.open(&format!("{}#token=00", link.split('#').next().unwrap()));
+    browser.wait_text("#alert", "does not take that token");
+}
+
+#[test]
+fn the_page_never_calls_a_paused_replica_dead_and_begins_each_rack_at_its_first_tasks() {
+    let cluster = Cluster::up_with(&["--racks", "2", "--processors", "1", "--memory", "2", "--storage", "2"]);
+    let open = |nth: u16| {
+        let options = Options { name: Some(format!("job-{nth}")), rack: Some(RackId(nth % 2)), ..Options::default() };
+        Task::open(cluster.dir(), &options).unwrap()
+    };
+    let _tasks = Vec::from_iter((0..24).map(open));
+    let (mut browser, replica) = look_at(&cluster);
+    browser.wait_text("#tasks", "job-0");
+    browser.click("#tasks [data-page='1']");
+    browser.wait_text("#tasks", "job-22");
+    browser.click("#rack-1");
+    browser.wait_text("#tasks", "job-3");
+
+    let other = if replica == "ctl0" { "ctl1" } else { "ctl0" };
+    cluster.pause(other);
+    browser.wait_text(&format!("#part-{other}"), "suspect");
+    let link: Value = cluster.json(&["page"]);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(5) {
+        let fleet = request(link["url"].as_str().unwrap(), "GET /api/fleet", link["token"].as_str().unwrap());
+        assert!(!fleet.contains("is not running"), "{fleet}");
+    }
+    cluster.kill(other);
+    browser.wait_text(&format!("#part-{other}"), "dead");
 }
 
 #[test]

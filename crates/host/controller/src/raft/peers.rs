@@ -228,6 +228,12 @@ impl Peers {
         }
     }
 
+    /// Whether `peer` has refused a link since it last answered, or has never answered. A paused one only lets its link end.
+    pub fn is_gone(&self, peer: ReplicaId) -> bool {
+        let waiting = self.waiting.lock();
+        waiting.crashed.contains(&peer) || !waiting.frames.contains_key(&peer)
+    }
+
     /// Marks `peer` as unreachable after its link has closed, and fails the calls that were waiting for it.
     pub fn lost(&self, peer: ReplicaId, crashed: bool) {
         let mut waiting = self.waiting.lock();

@@ -138,10 +138,11 @@ impl Server {
                 let permit = self.replica.admit_query(&claim, rack, CLAIM_PATIENCE).await;
                 Ok((claim.acts_as(), permit.map_err(|why| (status(&why), why))?))
             }
-            _ => Err((
-                StatusCode::UNAUTHORIZED,
-                "this needs a credential; `fatewire page` prints a link with one".into(),
-            )),
+            _ => {
+                let lack =
+                    token(request).map_or("this needs a credential", |_| "this cluster does not take that token");
+                Err((StatusCode::UNAUTHORIZED, format!("{lack}; `fatewire page` prints a link with a valid one")))
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use super::pools::PoolView;
 use super::tasks::{self, Selection, TaskList, pattern};
 use crate::replica::Replica;
 use crate::roster;
+use fatewire_control_state::Rack;
 use fatewire_control_state::query::{Answer, Casualty, Description, Query, Timeline};
 use fatewire_control_state::status::{
     Condition, PartHealth, PartStatus, RackStatus, RegionHealth, RegionStatus, Role, Status, TaskHealth, TaskStatus,
@@ -40,6 +41,8 @@ struct Tile {
     condition: Condition,
     /// One line for each part, region and volume that has a problem.
     problems: Vec<String>,
+    /// A loss after which the rack's blades would have no room to rebuild.
+    shortfall: Option<String>,
     parts: Vec<Part>,
 }
 
@@ -79,11 +82,12 @@ pub struct Detail {
     room: Option<Room>,
 }
 
-/// What the memory blades really use, the size of the largest new region, and a line for each shortfall.
+/// What the memory blades really use, the sizes of the largest new region and volume, and a line for each shortfall.
 #[derive(Serialize)]
 struct Room {
     used: u64,
     left: u64,
+    left_for_volumes: u64,
     warnings: Vec<String>,
 }
 
@@ -132,6 +136,9 @@ pub struct Impact {
     unavailable: Vec<Casualties>,
     hurt: Vec<Casualties>,
     private: Vec<Casualties>,
+    stranded: Vec<Casualties>,
+    /// For a forecast, a line for the copies that would fit nowhere.
+    shortfalls: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -155,9 +162,9 @@ impl From<Description> for Impact {
                 .map(|((tenant, pattern, cause), names)| Casualties { tenant, pattern, cause, names })
                 .collect()
         };
-        let [tasks, broken, unavailable, hurt, private] =
-            [told.tasks, told.regions, told.unavailable, told.hurt, told.private].map(gather);
-        Self { tasks, broken, unavailable, hurt, private }
+        let [tasks, broken, unavailable, hurt, private, stranded] =
+            [told.tasks, told.regions, told.unavailable, told.hurt, told.private, told.stranded].map(gather);
+        Self { tasks, broken, unavailable, hurt, private, stranded, shortfalls: Vec::new() }
     }
 }
 
@@ -186,17 +193,27 @@ pub async fn fleet(replica: &Arc<Replica>, viewer: Identity) -> Fleet {
             let runs = status.tasks.iter().filter(|it| it.state == TaskHealth::Running && it.processor == part.name);
             part.tasks = runs.count() as u64;
         }
+        // Only a page of several racks has tiles.
+        let shortfall = if groups.len() > 1 { groups[rack].read(first_shortfall).await.ok().flatten() } else { None };
         let rack = status.racks.remove(0);
         let (condition, problems) = (status.condition(&rack), problems(&status));
         racks.push(Tile {
             rack,
             condition,
             problems,
+            shortfall,
             parts: status.parts.iter().map(|part| Part::of(part, &status)).collect(),
         });
     }
     let tenant = if let Identity::Tenant(name) = viewer { Some(name) } else { None };
     Fleet { tenant, replica: replica.peers.name(replica.peers.me).to_owned(), racks }
+}
+
+fn first_shortfall(rack: &Rack) -> Option<String> {
+    let Answer::Capacity(capacity) = rack.query(&Identity::Operator, Query::Capacity) else {
+        unreachable!("each query has its own answer")
+    };
+    capacity.shortfalls().into_iter().next().map(|it| it.warning)
 }
 
 fn problems(status: &Status) -> Vec<String> {
@@ -239,6 +256,7 @@ pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId, wanted: Sel
     let room = capacity.map(|it| Room {
         used: it.blades.iter().filter_map(|blade| Some(blade.memory?.used_bytes)).sum(),
         left: it.region_room_bytes,
+        left_for_volumes: it.volume_room_bytes,
         warnings: it.shortfalls().into_iter().map(|it| it.warning).collect(),
     });
     let assemble = move || {
@@ -296,10 +314,10 @@ pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &s
     let parts = [(incarnation.ok_or(missing)?, Verdict::Failed("what if".into()))].into();
     let told = replica.what_if(rack, viewer, Seeds { parts, ..Seeds::default() });
     let late = |_| "only the active switch knows who touched what, and it did not answer in time".to_owned();
-    timeout(TIME_LIMIT + PROCESSOR_TIME_LIMIT + replica.config.timing.slack() * 2, told)
-        .await
-        .map_err(late)?
-        .map(Impact::from)
+    let told = timeout(TIME_LIMIT + PROCESSOR_TIME_LIMIT + replica.config.timing.slack() * 2, told);
+    let (told, capacity) = tokio::join!(told, replica.capacity(rack, TIME_LIMIT));
+    let shortfalls = capacity.iter().flat_map(|it| it.without(part, |blade| blade.name == part)).map(|it| it.warning);
+    Ok(Impact { shortfalls: shortfalls.collect(), ..told.map_err(late)??.into() })
 }
 
 /// What failed in the declaration with the sequence number `seq`.

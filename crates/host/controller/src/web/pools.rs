@@ -32,7 +32,16 @@ struct Row {
 impl PoolView {
     pub fn of(tasks: &[TaskStatus], pools: Pools) -> Self {
         let mut paged = Vec::from_iter(tasks.iter().filter(|it| it.local_floor_bytes > 0));
-        paged.sort_by(|a, b| b.stall_share.total_cmp(&a.stall_share).then(b.loan_bytes.cmp(&a.loan_bytes)));
+        // The largest borrowers take up to half of the rows, and those who stall most get the rest.
+        let by_stall = |a: &&TaskStatus, b: &&TaskStatus| {
+            b.stall_share.total_cmp(&a.stall_share).then(b.loan_bytes.cmp(&a.loan_bytes))
+        };
+        paged.sort_by_key(|it| std::cmp::Reverse(it.loan_bytes));
+        let borrowers = paged.iter().take(ROWS_MAX / 2).take_while(|it| it.loan_bytes > 0).count();
+        paged[borrowers..].sort_by(by_stall);
+        let total = paged.len();
+        paged.truncate(ROWS_MAX);
+        paged.sort_by(by_stall);
         let row = |task: &&TaskStatus| Row {
             name: task.name.clone(),
             tenant: task.tenant.clone(),
@@ -43,8 +52,8 @@ impl PoolView {
             history: pools.history_of(task),
         };
         Self {
-            total: paged.len(),
-            rows: paged.iter().take(ROWS_MAX).map(row).collect(),
+            total,
+            rows: paged.iter().map(row).collect(),
             hosts: pools.hosts,
             history_samples: HISTORY_SAMPLES + 1,
             history_period_seconds: HISTORY_PERIOD.as_secs(),

@@ -5,6 +5,7 @@ import { count, duration, html, number, quiet, sum } from "./text.js";
 const PREVIEW_MAX = 5;
 const LISTS = {
   tasks: (n) => count(n, "task"),
+  stranded: (n) => `${count(n, "service")} could not restart`,
   broken: (n) => count(n, "broken region"),
   unavailable: (n) => count(n, "unavailable volume"),
   hurt: (n) => (n === 1 ? "loses a copy" : `${number(n)} lose a copy`),
@@ -42,14 +43,16 @@ export function forecastPanel(part, impact, trouble) {
   return [
     title,
     outages,
+    impact.shortfalls.map((warning) => html("p", { class: "warn" }, `No room: ${warning}.`)),
     trouble && html("p", { class: "warn" }, `This may be out of date: ${trouble}.`),
     html("div", { class: "figures" },
       figure(size(impact.tasks), "bad", "task dies", "tasks die"),
+      impact.stranded.length > 0 && figure(size(impact.stranded), "bad", "cannot restart", "cannot restart"),
       figure(size(impact.broken), "bad", "region breaks", "regions break"),
       impact.unavailable.length > 0 && figure(size(impact.unavailable), "bad", "volume unavailable", "volumes unavailable"),
       figure(size(impact.hurt, impact.private), "warn", "loses a copy", "lose a copy")),
     html("ul", {}, all.slice(0, PREVIEW_MAX).map((it) => entry(it, false))),
-    isCut && whole("forecast-whole", `All ${number(size(all))} by name`, () => html("ul", {}, all.map((it) => entry(it, true)))),
+    isCut && whole("forecast-whole", `All ${number(size(all) - size(impact.stranded))} by name`, () => html("ul", {}, all.map((it) => entry(it, true)))),
   ];
 }
 

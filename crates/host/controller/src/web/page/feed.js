@@ -11,7 +11,8 @@ const SILENT = "this controller replica does not answer, and whether it or the n
   "`fatewire page` prints the address of one that does";
 
 export async function get(path) {
-  const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.getItem("token"))}` };
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { Authorization: `Bearer ${encodeURI(token)}` } : {};
   let response, text;
   try {
     response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(TIME_LIMIT_MS) });

@@ -99,9 +99,10 @@ const ofKind = (rack, kind) => rack.parts.filter((part) => part.kind === kind).s
 
 function tile(rack, current, share) {
   const { severity, summary } = condition(rack);
+  const [tone, word, title] = severity === "healthy" && rack.shortfall ? ["warn", "short of room", rack.shortfall] : [TONES[severity], severity, summary];
   const cell = (part) => html("i", { class: [part.kind, part.state], style: { "--load": share(part) } });
   return html("a", { id: `rack-${rack.rack}`, href: `#rack=${rack.rack}`, "aria-current": rack === current },
-    html("b", {}, `Rack ${rack.rack}`, html("span", { class: TONES[severity], title: summary }, severity)),
+    html("b", {}, `Rack ${rack.rack}`, html("span", { class: tone, title }, word)),
     html("div", { class: "cells" }, ["processor", "memory", "storage", "switch"].map((kind) => ofKind(rack, kind).map(cell))),
     html("small", {}, `${tasksOf(rack.parts)} · ${rateOf(rack.parts)}`));
 }
@@ -125,7 +126,7 @@ function problems(rack, room) {
 
 function drawRack(rack, picked, room) {
   const [{ severity, summary }, share] = [condition(rack), scale(rack.parts)];
-  const memory = room ? ` · memory blades use ${bytes(room.used)} · room for ${bytes(room.left)} of regions` : "";
+  const memory = room ? ` · memory blades use ${bytes(room.used)} · room for ${bytes(room.left)} of regions and ${bytes(room.left_for_volumes)} of volumes` : "";
   show("rack-name", `Rack ${rack.rack}`);
   show("rack-state", html("b", { class: TONES[severity] }, summary));
   show("rack-load", `${tasksOf(rack.parts)} · ${rateOf(rack.parts)}${memory}`);
@@ -155,7 +156,7 @@ function draw() {
   const part = rack.parts.find((it) => it.name === picked);
   const impact = part?.state !== "dead" && forecast.path === forecast.wanted() ? forecast.value : null;
   const width = Math.max(GRAPH_WIDTH_MIN, element("graph").clientWidth);
-  show("pools", told && poolPanel(told.pools));
+  show("pools", told && poolPanel(told.pools, racks.length));
   show("tasks", told && taskList(told.tasks, filter()));
   show("graph", told && graph({ detail: told, forecast: impact, parts: rack.parts, picked, filter: filter(), width }));
   show("forecast", forecastPanel(part, impact, forecast.trouble));
@@ -185,7 +186,7 @@ addEventListener("toggle", draw, { capture: true });
 addEventListener("resize", draw);
 addEventListener("hashchange", () => {
   forecast.trouble = null;
-  place();
+  if (!detail.path?.startsWith(`racks/${place().rack?.rack}?`)) state.page = 0;
   refresh();
 });
 place();

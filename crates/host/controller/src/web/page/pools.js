@@ -26,7 +26,7 @@ function chart(kind, values, top, samples) {
     svg("polygon", { points: points.join(" ") }));
 }
 
-export function poolPanel({ hosts, total, rows, history_samples: samples, history_period_seconds: period }) {
+export function poolPanel({ hosts, total, rows, history_samples: samples, history_period_seconds: period }, racks) {
   const span = duration((samples - 1) * period * 1000);
   const mostLent = Math.max(1, ...rows.flatMap((it) => it.history.loan_bytes));
   const row = (task) =>
@@ -41,6 +41,7 @@ export function poolPanel({ hosts, total, rows, history_samples: samples, histor
   const header = ["Program", "Floor", "Loan", `Loan, last ${span}`, "Stalled", `Stalled, last ${span}`];
   return [
     html("div", { class: "pools" }, Object.entries(hosts).map(host)),
+    racks > 1 && quiet("Each host's totals count every rack. The programs are this rack's."),
     rows.length > 0 && html("table", {}, html("thead", {}, html("tr", {}, header.map((name) => html("th", {}, name)))), html("tbody", {}, rows.map(row))),
     total > rows.length && quiet(`These stall or borrow most of ${count(total, "program")}. The search below narrows them.`),
   ];
