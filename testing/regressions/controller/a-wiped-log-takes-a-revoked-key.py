@@ -1,4 +1,3 @@
-# expected to fail: If every controller replica's folder is wiped while no storage blade runs, the rack takes a tenant's first credentials again, even if they were revoked, until such a blade returns.
 """A revoked key must stay revoked while the only parts that remember its revocation are off. CONTROL=1 keeps the logs."""
 
 import shutil

@@ -8,19 +8,21 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
 use std::io;
-use std::process::Command;
+use std::os::fd::AsFd;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-/// Runs `check` until it exits, its time is up or this process's parent ends. Returns its exit status.
+/// Runs `check` until it exits, its time is up, or this process's parent ends or closes its standard input. Returns its exit status.
 pub fn run(check: &[String], timeout: Duration) -> io::Result<u8> {
     let parent = process::pidfd_open(process::getppid().ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
     process::set_child_subreaper(Some(process::getpid()))?;
     // `env` unblocks the signals, which this process has all blocked.
     let limited = ["--default-signal", "/usr/bin/timeout", "--signal=KILL", &timeout.as_secs_f64().to_string()];
-    let mut child = Command::new("/usr/bin/env").args(limited).args(check).spawn()?;
+    let mut child = Command::new("/usr/bin/env").args(limited).args(check).stdin(Stdio::null()).spawn()?;
     let mut await_end = || {
         let end = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        let mut ends = [&end, &parent].map(|it| PollFd::new(it, PollFlags::IN));
+        let mut ends =
+            [end.as_fd(), parent.as_fd(), rustix::stdio::stdin()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
         retry_on_intr(|| poll(&mut ends, None))?;
         child.try_wait()
     };

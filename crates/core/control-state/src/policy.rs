@@ -113,6 +113,11 @@ impl Rack {
         self.view().parts.values().any(|row| row.kind != PartKind::Controller)
     }
 
+    /// Whether a storage blade has ever joined, and so has had its say on whether the log went back.
+    pub fn has_heard_a_disk(&self) -> bool {
+        !self.state.removed.is_empty() || self.view().parts.values().any(|row| row.kind == PartKind::Storage)
+    }
+
     /// What a new rack inherits from this one.
     pub fn policy(&self) -> Policy {
         let State { spec, quotas, services, view, roll, .. } = &self.state;

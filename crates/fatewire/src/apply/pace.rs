@@ -6,14 +6,18 @@ use anyhow::{Context, anyhow, bail};
 use fatewire_cluster::ready;
 use fatewire_control_state::query::{self, Query, ServiceStatus};
 use fatewire_control_state::status::PartHealth;
+use fatewire_net::LinkError;
 use fatewire_wire::RackId;
 use fatewire_wire::checks::COMMAND_FAILED;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::service::{Launch, MIN_UPTIME, Progress, Turn, Workload};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LEAVE_POLL: Duration = Duration::from_millis(10);
 const PREPARE_POLL: Duration = Duration::from_millis(50);
+
+/// How long a processor blade may be out of reach while it is handed over.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The declared services that the caller may see, each tenant's in the order of its file.
 pub fn services(session: &mut Session, rack: RackId) -> anyhow::Result<Vec<ServiceStatus>> {
@@ -225,16 +229,24 @@ pub fn prepare_stops(
     let all = services(session, rack)?;
     for service in all.iter().rev().filter(|it| is_meant(it) && !it.declared.before_stop.is_empty()) {
         let Some(processor) = service.processor.as_ref().filter(|_| service.seen.is_running) else { continue };
-        let mut prepare = || {
+        let mut prepare = |question: &Question| {
             let mut processor = dial(session, rack, processor)?;
-            let mut answer = processor.ask(&Question::BeforeStop(service.id))?;
+            let mut answer = processor.ask(question)?;
             while answer == Answer::Preparing {
                 std::thread::sleep(PREPARE_POLL);
                 answer = processor.ask(&Question::AwaitBeforeStop(service.id))?;
             }
             anyhow::Ok(())
         };
-        prepare().map_err(|why| runs_on(service, &format!("{why:#}")))?;
+        let (mut outcome, mut deadline) = (prepare(&Question::BeforeStop(service.id)), None);
+        // A blade that is restarted ends its links, and runs the command again when it is next asked.
+        while outcome.as_ref().is_err_and(|it| it.is::<LinkError>())
+            && Instant::now() < *deadline.get_or_insert_with(|| Instant::now() + RESTART_TIMEOUT)
+        {
+            std::thread::sleep(PREPARE_POLL);
+            outcome = prepare(&Question::AwaitBeforeStop(service.id));
+        }
+        outcome.map_err(|why| runs_on(service, &format!("{why:#}")))?;
     }
     Ok(())
 }

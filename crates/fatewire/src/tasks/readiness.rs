@@ -6,6 +6,8 @@ use fatewire_wire::checks::{CHECK_TIMEOUT, Checks, Finding};
 use fatewire_wire::control_page::{ControlPage, Gauge, State};
 use fatewire_wire::decode;
 use fatewire_wire::service::{Account, Declared, MIN_UPTIME};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use std::io::{self, Read};
 use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
@@ -90,13 +92,18 @@ impl Watch {
             if let Some(serial) = request {
                 // One that has never been ready has nothing to save, and may need the very restart that this would bar.
                 let (timeout, is_needed) = (self.stop_timeout.max(CHECK_TIMEOUT), passed_at.is_some());
-                checks.answer(serial, if is_needed { self.status_of(before_stop, timeout, log) } else { 0 });
+                checks.answer(serial, if is_needed { self.status_of(before_stop, timeout, log, || false) } else { 0 });
                 continue;
             }
             let is_due = !matches!(finding, Finding::Ready | Finding::Steady)
                 || ready_every.zip(passed_at).is_some_and(|(every, at)| at.elapsed() >= every);
             let has_started = page.gauge(Gauge::Pid).load(Relaxed) != 0;
-            if is_due && !(has_started && self.status_of(ready, CHECK_TIMEOUT, Stdio::null) == 0) {
+            // A slow check must not use up the time of `before_stop`.
+            let is_asked = || checks.request().is_some();
+            if is_due && !(has_started && self.status_of(ready, CHECK_TIMEOUT, Stdio::null, is_asked) == 0) {
+                if is_asked() {
+                    continue;
+                }
                 ready_since = None;
                 if passed_at.is_some() || began.elapsed() >= *ready_timeout {
                     checks.report(Finding::Failing);
@@ -127,15 +134,30 @@ impl Watch {
         }
     }
 
-    fn status_of(&self, words: &[String], timeout: Duration, output: fn() -> Stdio) -> u8 {
+    fn status_of(
+        &self,
+        words: &[String],
+        timeout: Duration,
+        output: fn() -> Stdio,
+        is_cut_short: impl Fn() -> bool,
+    ) -> u8 {
         if words.is_empty() {
             return 0;
         }
         let mut command = Command::new("/proc/self/exe");
         command.arg0("fatewire").args(["check-ready", &format!("--timeout={}ms", timeout.as_millis()), "--"]);
-        command.args(words).stdin(Stdio::null()).stdout(output()).stderr(output());
+        command.args(words).stdin(Stdio::piped()).stdout(output()).stderr(output());
         let confined = self.account.clone().map_or(Ok(()), |it| super::unprivileged::confine(&mut command, it));
-        let status = confined.and_then(|()| command.status()).ok();
+        let mut run = || {
+            let mut child = command.spawn()?;
+            let (end, mut input) = (pidfd_open(Pid::from_child(&child), PidfdFlags::empty()), child.stdin.take());
+            let interval = PAUSE_MIN.try_into().expect("it is short");
+            while end.as_ref().is_ok_and(|end| poll(&mut [PollFd::new(end, PollFlags::IN)], Some(&interval)) != Ok(1)) {
+                input.take_if(|_| is_cut_short());
+            }
+            child.wait()
+        };
+        let status = confined.and_then(|()| run()).ok();
         status.and_then(|it| it.code()?.try_into().ok()).unwrap_or(cli::CANNOT_START)
     }
 }

@@ -21,6 +21,7 @@ use fatewire_net::{Credentials, Keyring};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::domain::Seeds;
+use fatewire_wire::pass::CALLING_ROLL;
 use fatewire_wire::switch::{self as to_switch, Question};
 use fatewire_wire::timeouts::RAFT_HEARTBEAT;
 use fatewire_wire::{Identity, LinkId, Malformed, RackId, Time, Version, encode};
@@ -289,6 +290,9 @@ impl Replica {
             let (group, (reply, admitted)) = (self.group(rack)?, oneshot::channel());
             group.has_caught_up()?;
             self.catch_up(&group, Instant::now() + within.min(self.config.timing.command_deadline())).await?;
+            if self.may_be_wiped(rack, &group) {
+                return Err(CALLING_ROLL.into());
+            }
             // The part that ends a roll call may also seal the rack, so this comes first.
             await_roll(&group, claim, Instant::now() + ROLL_PATIENCE.min(within / 2)).await?;
             (self.outbox)(Mail::Admit(claim.clone(), reply));
@@ -429,7 +433,7 @@ impl Replica {
         if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
             return group.relay(leader, sender, id, command, expires, era).await;
         }
-        let refusal = refusal.or(self.await_policy(rack, &group, &command).await);
+        let refusal = refusal.or(self.await_policy(rack, &group, &sender, &command).await);
         let outcome = group.propose(sender, id, command, expires, era, refusal).await?;
         self.commit_seconds.observe(start.elapsed().as_secs_f64());
         Ok(outcome)
@@ -469,7 +473,7 @@ impl Replica {
                     let (group, (reply, refusal)) = (self.group(rack)?, oneshot::channel());
                     (self.outbox)(Mail::Screen(rack, Box::new(command.clone()), reply));
                     let refusal = refusal.await.map_err(|error| error.to_string())?;
-                    let refusal = refusal.or(self.await_policy(rack, &group, &command).await);
+                    let refusal = refusal.or(self.await_policy(rack, &group, &sender, &command).await);
                     let outcome = group.propose(sender, id, command, expires, era, refusal).await.map_err(words)?;
                     Ok::<_, String>(group.for_follower(outcome))
                 };

@@ -401,6 +401,11 @@ impl Group {
         if self.reader.summary().has_parts { Ok(true) } else { has_caught_up.map(|()| false) }
     }
 
+    /// See [`Rack::has_heard_a_disk`](fatewire_control_state::Rack::has_heard_a_disk).
+    pub fn has_heard_a_disk(&self) -> bool {
+        self.reader.summary().has_heard_a_disk
+    }
+
     /// Whether the rack has a timer running, and so needs [`Command::Tick`].
     pub fn wants_tick(&self) -> bool {
         self.reader.summary().tick

@@ -102,6 +102,8 @@ pub struct RackSummary {
     pub cold_start: Option<u64>,
     /// See [`Rack::has_parts`].
     pub has_parts: bool,
+    /// See [`Rack::has_heard_a_disk`].
+    pub has_heard_a_disk: bool,
     /// See [`Rack::has_all_features`].
     pub has_all_features: bool,
     /// See [`Rack::origin`].
@@ -141,6 +143,7 @@ impl RackSummary {
             has_all_features: rack.has_all_features(),
             origin: rack.origin(),
             has_parts: rack.has_parts(),
+            has_heard_a_disk: rack.has_heard_a_disk(),
         }
     }
 
