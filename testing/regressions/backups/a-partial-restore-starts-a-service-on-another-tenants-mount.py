@@ -1,17 +1,6 @@
 """`restore --only TENANT` must not start a service that works on another tenant's mount, even if it also has a mount of its own.
 
-Promise: "A service that may work on another tenant's mount is not started, even if that mount runs, and `restore` then exits
-with 1" (docs/backups.md).
-
-The service writes to its own tenant's mount and to another's. Its tenant is stopped, and is tried out in a second cluster on the
-same host. The service starts there, and writes to the live cluster's volume of the other tenant.
-
-Cause (read): `uses_unnamed_mount` (crates/fatewire/src/backup/restore.rs) takes a service that has any named volume for one whose
-folders are all named.
-
-CONTROL=1 has it use only the other tenant's mount."""
-# expected to fail: `restore --only` starts a service that uses its own tenant's mount and another's, and it writes to whichever volume is mounted there.
-# loss: wrong answer
+Its tenant is stopped, and is tried out in a second cluster on the same host. CONTROL=1 has it use only the other tenant's mount."""
 
 from harness import CONTROL, Rack, main, until, wait
 

@@ -1,18 +1,7 @@
 """The repeat of a restore that has failed must leave the restored volumes alone, and run no job again.
 
-Promise: after the volumes have appeared, the repeat "starts no service a second time" and "leaves the restored volumes as they
-are now" (docs/backups.md).
-
-A restored job runs and ends. The processor blade then crashes as the next service starts. `restore` exits with 1
-and says "repeat the command to try only those again". The repeat sets a volume aside with its new writes, and runs the job again.
-
-Cause (read): a start that is `Doubtful` fails the command and also leaves the record (crates/fatewire/src/backup/restore.rs,
-`finish`). With no service left in it, the record is finished, so the repeat is a new restore.
-
-The script holds the service's lock file, so that its start lasts until the crash. CONTROL=1 crashes nothing, and repeats no command
-that has succeeded."""
-# expected to fail: If a processor blade crashes as `restore` starts a service, the repeat that it asks for restores every volume again and reruns finished jobs.
-# loss: wrong answer
+A restored job runs and ends, and the processor blade then crashes as the next service starts. The script holds that service's lock
+file, so that its start lasts until the crash. CONTROL=1 crashes nothing, and repeats no command that has succeeded."""
 
 import fcntl
 import signal

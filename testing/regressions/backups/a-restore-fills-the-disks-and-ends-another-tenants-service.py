@@ -1,17 +1,6 @@
-"""A restore that does not fit on the disks must fail without ending other tenants' tasks.
+"""The restore of a volume and its snapshots must not fill disks that hold them easily, and so end another tenant's task.
 
-Promise: `restore --only TENANT` restores just that tenant, and "erases nothing" (docs/backups.md, and its help).
-
-Two storage blades have disks of 400 MiB, which are a seventh full. One tenant has a volume with 40 MiB of data and 12 snapshots,
-and its backup takes 40 MiB. `restore --only` writes each snapshot out in full until the disks have no room, and then fails.
-Another tenant's service appends to a file meanwhile. Its write is refused, so its mount and its task fail.
-
-Cause (read): `restore` (crates/fatewire/src/backup/restore.rs, `stage`) fills its volumes as any task would, and never compares
-what it will write with the disks' room. The manifest shows that the chunks are the same, but no page is shared.
-
-CONTROL=1 takes no snapshot."""
-# expected to fail: A restore of snapshots can fill disks that were nearly empty, which ends other tenants' tasks that write.
-# race: the service must write while the disks are full
+The disks have 400 MiB, and the volume has 40 MiB of data and 12 snapshots. CONTROL=1 takes no snapshot."""
 
 import os
 import sys

@@ -4,6 +4,7 @@
 
 mod archive;
 mod gap;
+mod kin;
 mod pages;
 pub mod restore;
 pub mod save;

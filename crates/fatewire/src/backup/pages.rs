@@ -6,6 +6,7 @@ use fatewire_client::{Attachment, Options, PAGE_SIZE, Port, Task};
 use fatewire_config::Config;
 use fatewire_wire::RackId;
 use fatewire_wire::page::PROBE_PAGES_MAX;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 const PAGE: u64 = PAGE_SIZE as u64;
@@ -86,19 +87,39 @@ pub fn verify(archive: &Archive, chunks: &Chunks) -> anyhow::Result<()> {
     in_parallel(chunks.values(), || Ok(()), |(), hash| archive.get(hash).map(drop)).map(drop)
 }
 
-/// Writes `chunks` to a blank volume, durably.
-pub fn load(config: &Config, blank: (RackId, &str), archive: &Archive, chunks: &Chunks) -> anyhow::Result<()> {
-    with_volume(config, blank, |task, volume| {
-        let copy = |port: &mut Port, (first, hash): (&u64, _)| {
-            let chunk = archive.get(hash)?;
-            let (bitmap, mut data) = chunk.split_at_checked(CHUNK_PAGES / 8).context("a chunk has no bitmap")?;
-            let pages: Vec<_> = fatewire_wire::page::filled(*first, bitmap).collect();
-            pages.chunk_by(|one, next| one + 1 == *next).try_for_each(|run| {
-                let images = data.split_off(..run.len() * PAGE_SIZE).context("a chunk lacks some of its pages")?;
-                Ok(port.write(volume, run[0] * PAGE, images)?)
+/// Makes a volume that holds the chunks `old` hold `new`, durably. It writes only the pages that differ.
+pub fn load(
+    config: &Config,
+    volume: (RackId, &str),
+    archive: &Archive,
+    old: &Chunks,
+    new: &Chunks,
+) -> anyhow::Result<()> {
+    with_volume(config, volume, |task, volume| {
+        let copy = |port: &mut Port, first: &u64| {
+            let read = |chunks: &Chunks| chunks.get(first).map(|hash| archive.get(hash)).transpose();
+            let (old, new) = (read(old)?, read(new)?);
+            let (old, new) = (images(*first, old.as_deref())?, images(*first, new.as_deref())?);
+            let gone = Vec::from_iter(old.keys().filter(|page| !new.contains_key(page)));
+            for run in gone.chunk_by(|one, next| **one + 1 == **next) {
+                port.discard(volume, run[0] * PAGE, run.len() as u64 * PAGE)?;
+            }
+            let changed = Vec::from_iter(new.iter().filter(|(page, image)| old.get(page) != Some(image)));
+            changed.chunk_by(|one, next| one.0 + 1 == *next.0).try_for_each(|run| {
+                let data = Vec::from_iter(run.iter().map(|(_, image)| **image)).concat();
+                Ok(port.write(volume, run[0].0 * PAGE, &data)?)
             })
         };
-        in_parallel(chunks.iter(), || Ok(task.port()?), copy)?;
+        let differing: BTreeSet<_> = old.keys().chain(new.keys()).filter(|it| old.get(it) != new.get(it)).collect();
+        in_parallel(differing.into_iter(), || Ok(task.port()?), copy)?;
         Ok(task.port()?.flush(volume)?)
     })
+}
+
+/// The pages of the chunk that begins at page `first`, by their numbers.
+fn images(first: u64, chunk: Option<&[u8]>) -> anyhow::Result<BTreeMap<u64, &[u8]>> {
+    let Some(chunk) = chunk else { return Ok(BTreeMap::new()) };
+    let (bitmap, mut data) = chunk.split_at_checked(CHUNK_PAGES / 8).context("a chunk has no bitmap")?;
+    let image = |page| Ok((page, data.split_off(..PAGE_SIZE).context("a chunk lacks some of its pages")?));
+    fatewire_wire::page::filled(first, bitmap).map(image).collect()
 }

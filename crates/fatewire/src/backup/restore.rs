@@ -4,7 +4,8 @@
 //! Nothing else is changed until the whole backup has been checked. The volumes are then filled under working names, and each rack's
 //! get their own in one step.
 
-use super::archive::{Archive, Manifest, SavedRack};
+use super::archive::{Archive, Chunks, Manifest, SavedRack};
+use super::kin::{Filled, Kin};
 use super::selection::Selection;
 use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, show_time, title, working};
 use crate::cli::{Global, complain};
@@ -19,6 +20,7 @@ use fatewire_net::Keyring;
 use fatewire_wire::RackId;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Command, NewRegion, Quota, QuotaChange, Refusal, RegionName, Reply};
+use fatewire_wire::cut::NewCut;
 use fatewire_wire::restore::{Past, Record, STAGED, Staged, staged_in};
 use fatewire_wire::service::{NewService, Workload};
 use fatewire_wire::view::PartKind;
@@ -93,9 +95,7 @@ fn is_mount(service: &SavedService) -> bool {
 
 /// Whether the service knows a mount only by its folder, on which another cluster's volume may be.
 fn uses_unnamed_mount(service: &SavedService) -> bool {
-    let has_folders =
-        matches!(&service.launch.workload, Workload::Run(_, it) if it.folders.iter().flatten().next().is_some());
-    has_folders && service.volumes.is_empty()
+    matches!(&service.launch.workload, Workload::Run(_, it) if it.folders.iter().flatten().count() > service.volumes.len())
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
@@ -478,20 +478,43 @@ impl Restore {
     fn stage(&mut self, racks: &[SavedRack], run: &str) -> anyhow::Result<BTreeMap<RackId, Vec<Staged>>> {
         let mut staged = BTreeMap::<_, Vec<_>>::new();
         for &SavedRack { rack, ref inventory, ref contents, .. } in racks {
+            let mut kin = Kin::default();
             for (&(ref volume, is_read_only), chunks) in inventory.volumes.iter().zip(contents) {
                 if self.is_done(rack, &volume.name) {
                     continue;
                 }
                 let staged = staged.entry(rack).or_default();
                 let working_name = format!("{}{run}{}", self.prefix(rack), staged.len());
-                self.session
-                    .commit(rack, Command::Create(NewRegion { name: working(&working_name), ..volume.clone() }))
-                    .and_then(|()| pages::load(&self.session.config, (rack, &working_name), &self.archive, chunks))
+                let filled = Filled { working_name: working_name.clone(), volume, chunks };
+                self.fill(rack, &filled, kin.nearest(volume, chunks))
                     .with_context(|| format!("cannot restore {}", title(&volume.name)))?;
+                kin.add(filled);
                 staged.push(Staged { working_name, name: volume.name.clone(), is_read_only });
             }
         }
         Ok(staged)
+    }
+
+    /// Makes a working volume, as a clone of `base` if that one's blades have room.
+    fn fill(&mut self, rack: RackId, new: &Filled<'_>, base: Option<&Filled<'_>>) -> anyhow::Result<()> {
+        let (name, blank) = (&new.working_name, Chunks::new());
+        let clone = |base: &Filled<'_>| NewCut {
+            source: working(&base.working_name),
+            name: name.clone(),
+            is_read_only: false,
+            nonce: rand::random(),
+            recipient: None,
+            ignores_journal: false,
+        };
+        let old = match base.map(|it| (it, self.session.commit_patiently(rack, &Command::Cut(clone(it))))) {
+            Some((base, Ok(_))) => base.chunks,
+            Some((_, Err(error))) if !matches!(error.downcast_ref(), Some(Refusal::Full(_))) => return Err(error),
+            _ => {
+                self.session.commit(rack, Command::Create(NewRegion { name: working(name), ..new.volume.clone() }))?;
+                &blank
+            }
+        };
+        pages::load(&self.session.config, (rack, name), &self.archive, old, new.chunks)
     }
 
     /// Puts `volumes` in place, and records which `services` are left and whether the command has ended.
@@ -515,7 +538,7 @@ impl Restore {
             unstarted.insert(rack, missing.iter().copied().map(key).collect());
             services.extend(missing.into_iter().map(|it| (rack, it)));
         }
-        let mut is_finished = true;
+        let (mut is_finished, mut is_in_doubt) = (true, false);
         services.sort_by_key(|(_, it)| !is_mount(it));
         for (rack, service) in services {
             let lacking = racks.iter().flat_map(|it| &it.gaps).find_map(|it| it.lacking_for(service));
@@ -534,6 +557,7 @@ impl Restore {
                 complain(&format!("cannot start task {}: {why:#}", service.name));
                 lacks_mount |= is_mount(service);
                 is_finished = false;
+                is_in_doubt |= matches!(start, Start::Doubtful(_));
             }
             if let (Start::Done | Start::Doubtful(_), Some(left)) = (start, unstarted.get_mut(&rack)) {
                 left.remove(&key(service));
@@ -553,7 +577,8 @@ impl Restore {
                 complain(&format!("rack {rack} lacks some of the backup's policy: {why:#}; see `fatewire fate apply`"));
             }
         }
-        for (rack, failed) in unstarted {
+        // A service in doubt is in no record, so only this keeps the repeat from beginning anew.
+        for (rack, failed) in unstarted.into_iter().filter(|_| !is_in_doubt) {
             self.put_back(rack, Vec::new(), failed, true)?;
         }
         Ok(is_finished)
