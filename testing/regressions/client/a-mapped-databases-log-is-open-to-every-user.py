@@ -1,16 +1,7 @@
-"""Every user of the host can read and write the rows of a tenant's SQLite database on a `--map` file, through its log.
+"""No other user of the host may read or write the log of a tenant's SQLite database on a `--map` file.
 
-Promise (docs/storage.md and docs/security.md): a mapped file is shown "to that task's processes only", and volumes are closed to other users.
-
-SQLite gives its journal and its write-ahead log the mode of the database, whatever the umask. A mapped file has mode 0666, and `chmod` is
-refused. So those two are made with 0666 in the host's folder. Here the program has the umask 077, and the folder has mode 0755.
-
-Cause (read, and borne out by the control): `PERMISSIONS` in crates/access/files/src/fuse.rs:43.
-
-CONTROL=1 has the database in an ordinary file that the same program has made, with the same umask."""
+SQLite gives its journal and its log the mode of the database, whatever the umask. CONTROL=1 has the database in an ordinary file."""
 # id: client-9 at 27a980e6
-# expected to fail: Every local user can read and write a mapped database's WAL, whatever the umask.
-# loss: security
 
 import pwd
 import subprocess

@@ -1,21 +1,10 @@
-# variants: MODE=map
-"""A tenant's service that has a `--volume` starts again inside another tenant's private folder, and reads the files there.
+"""A tenant's service that has a `--volume` must not reach another tenant's private folder through a link of its own.
 
-Promise (docs/services.md): a service runs as its tenant's user, also with volumes, and a program that has given up root has no way back.
-For a mount's PATH, docs/storage.md says that a link is followed only if root alone could have placed it.
-
-The service works in a folder that its own user owns. That folder becomes a symbolic link to a folder beneath the other tenant's home,
-which has mode 0700, and the service restarts. Its user cannot follow the link, but it finds itself there.
-
-Cause (read, and borne out by the control): with a volume or `--user`, the attempt stays root (`stays_root`,
-crates/host/node/src/processor/service_runner.rs:349), and crates/fatewire/src/run/files.rs:102 and 151 enter the working folder before
-`fatewire unprivileged` gives up root. The kernel never checks the folders above a working folder again.
-
-MODE=map has the link in the path of a `--map` file, which root then makes in the other tenant's folder (crates/access/files/src/fuse.rs:59).
-CONTROL=1 gives the service no volume. The attempt then enters the folder as the tenant's user, and is refused. With MODE=map it makes no link."""
+The service's working folder becomes such a link, and the service restarts. MODE=map has the link in the path of a `--map` file.
+With MODE=own the link leads to a folder of the user's own, where the service must start and have its mapped file.
+CONTROL=1 gives the service no volume, or with a MODE makes no link."""
 # id: client-4 at 27a980e6
-# expected to fail: A tenant's service with `--volume` restarts inside another tenant's 0700 folder, and reads there. With `--map`, root makes a file there.
-# loss: security
+# variants: MODE=map MODE=own
 
 import os
 import pwd
@@ -39,7 +28,7 @@ def test():
         options = [] if CONTROL and not MODE else ["--volume", f"data:{rack.root}/data"]
         options += ["--map", f"board:{shop}/app/board"] if MODE else []
         run = "--tenant", "shop", "run", "--local", "32MiB", "--detach", "--fate", "service", "--name", "web", *options
-        rack(*run, "--", "sh", "-c", "id -un; cat notes; echo started; exec sleep 600", cwd=shop if MODE else shop / "app")
+        rack(*run, "--", "sh", "-c", "id -un; cat notes; echo started; exec sleep 600", cwd=shop if MODE == "map" else shop / "app")
 
         def logs():
             return rack.attempt("--tenant", "shop", "logs", "web").stdout
@@ -49,9 +38,11 @@ def test():
         need(sh("cat", bank / "app/notes", check=False, **as_shop).returncode, "the user can read the other's file by itself")
         program = rack.task("web")["pid"]
         if not (CONTROL and MODE):
-            sh("sh", "-c", f"mv app old && ln -s {bank}/app app", **as_shop)
+            sh("sh", "-c", f"mv app old && ln -s {'old' if MODE == 'own' else bank / 'app'} app", **as_shop)
         send(program, signal.SIGKILL)
         wait(lambda: logs().count("started") > 1 or "cannot" in logs(), 20)
+        if MODE == "own":
+            return logs().count("notes of shop") != 2, f"the service's log has {logs().splitlines()}"
         if MODE:
             found = sorted(os.listdir(bank / "app"))
             return found != ["notes"], f"the other tenant's folder has {found}"

@@ -13,17 +13,28 @@ const LINKS_MAX: usize = 40;
 
 /// Opens the folder at an absolute path, and returns its real path, itself and its parent. Missing folders are made.
 pub fn open_with_parent(path: &Path) -> Result<(PathBuf, OwnedFd, Option<OwnedFd>), Error> {
-    let mut walk = Walk { whole: path, steps: Vec::new(), links: 0 };
+    let mut walk = Walk { whole: path, steps: Vec::new(), links: 0, makes: true };
     walk.follow(path)?;
     let Step { folder, path, .. } = walk.steps.pop().expect("the path is absolute");
     Ok((path, folder, walk.steps.pop().map(|step| step.folder)))
 }
 
+/// Opens an existing folder at an absolute path.
+pub(crate) fn open(path: &Path) -> Result<OwnedFd, Error> {
+    let mut walk = Walk { whole: path, steps: Vec::new(), links: 0, makes: false };
+    walk.follow(path)?;
+    Ok(walk.steps.pop().expect("the path is absolute").folder)
+}
+
 /// Opens the folder at `path` as if `top` were at `top_path`. Missing folders are made, and no link is followed.
 fn open_below(top: &OwnedFd, top_path: &Path, path: &Path) -> Result<OwnedFd, Error> {
     let folder = top.try_clone().map_err(|error| Error::Path(path.into(), error))?;
-    let mut walk =
-        Walk { whole: path, steps: vec![Step { folder, path: top_path.into(), is_guarded: false }], links: 0 };
+    let mut walk = Walk {
+        whole: path,
+        steps: vec![Step { folder, path: top_path.into(), is_guarded: false }],
+        links: 0,
+        makes: true,
+    };
     walk.follow(&path.components().skip(top_path.components().count()).collect::<PathBuf>())?;
     Ok(walk.steps.pop().expect("the first step stays").folder)
 }
@@ -47,6 +58,8 @@ struct Walk<'a> {
     /// The folders from `/` to where the walk stands.
     steps: Vec<Step>,
     links: usize,
+    /// Whether missing folders are made.
+    makes: bool,
 }
 
 struct Step {
@@ -78,7 +91,7 @@ impl Walk<'_> {
         let (parent, path) = here.map_or((CWD, name.into()), |here| (here.folder.as_fd(), here.path.join(name)));
         let open = || openat(parent, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty());
         let entry = match open() {
-            Err(Errno::NOENT) => match mkdirat(parent, name, Mode::RWXU | Mode::RWXG | Mode::RWXO) {
+            Err(Errno::NOENT) if self.makes => match mkdirat(parent, name, Mode::RWXU | Mode::RWXG | Mode::RWXO) {
                 Ok(()) | Err(Errno::EXIST) => open(),
                 Err(error) => Err(error),
             },

@@ -4,11 +4,14 @@ mod locks;
 
 use self::locks::{Arbiter, Claim, Locks};
 use crate::call::may_be_in_truncate;
+use crate::mount_point::path_of;
+use crate::on_behalf::open_file_for;
 use crate::whole_pages::{Unserved, WholePages};
 use crate::{Device, Error};
 use fatewire_client::lock::{Lock, Owner};
 use fatewire_sys::mount::device_number;
 use fatewire_sys::workers::Workers;
+use fatewire_wire::service::Account;
 use fuser::{
     Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockOwner, LockType, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyLock, ReplyOpen, ReplyStatfs,
@@ -40,12 +43,14 @@ static CUT_WRITERS: Workers<usize> = Workers::new("files");
 
 const BLOCK_BYTES: u32 = 4096;
 
-const PERMISSIONS: u16 = 0o666;
+/// Nothing checks this mode, since only the task sees the file. SQLite gives it to the journal, which others could see.
+const PERMISSIONS: u16 = 0o600;
 
 /// Who uses a file.
-pub enum Users {
-    /// A task's programs, each of whose calls must be atomic within a page, and whose locks the rack keeps.
-    Programs(Arbiter),
+pub enum Users<'a> {
+    /// A task's programs, each of whose calls must be atomic within a page, and whose locks the rack keeps. They may run as another
+    /// user than this process.
+    Programs(Arbiter, Option<&'a Account>),
     /// A loop device under a mounted file system. Nothing else uses the volume, so a page's pieces need not be written
     /// atomically.
     FileSystem,
@@ -55,26 +60,36 @@ pub enum Users {
 ///
 /// An existing file at `path` is covered by the mount and left unchanged. Otherwise an empty file is created as the
 /// mount point, and is not removed later. The returned thread ends once the file has been unmounted and closed.
-pub fn show(device: Arc<impl Device>, path: &Path, users: Users) -> Result<JoinHandle<io::Result<()>>, Error> {
+pub fn show(device: Arc<impl Device>, path: &Path, users: Users<'_>) -> Result<JoinHandle<io::Result<()>>, Error> {
+    if let Users::Programs(_, Some(user)) = users {
+        let file = open_file_for(user, path)?;
+        return start(device, (path, path_of(&file).as_ref()), users).map_err(Error::Fuse);
+    }
     match File::create_new(path) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(Error::Path(path.into(), error)),
         _ if !fs::metadata(path).is_ok_and(|found| found.is_file()) => return Err(Error::NotAFile(path.into())),
         _ => {}
     }
-    start(device, path, users).map_err(Error::Fuse)
+    start(device, (path, path), users).map_err(Error::Fuse)
 }
 
-fn start(device: Arc<impl Device>, path: &Path, users: Users) -> io::Result<JoinHandle<io::Result<()>>> {
+/// Mounts the file on `target`, which is where `path` leads.
+fn start(
+    device: Arc<impl Device>,
+    (path, target): (&Path, &Path),
+    users: Users<'_>,
+) -> io::Result<JoinHandle<io::Result<()>>> {
     let fuse = File::options().read(true).write(true).open("/dev/fuse")?;
     let (fd, user, group) = (fuse.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
     // `allow_other` lets any user who can reach the path use the file, since a program may change its user after it
     // starts.
     let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
-    mount("fatewire", path, TYPE, MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
-    let locks = if let Users::Programs(arbiter) = users { Some(Locks::start(arbiter)?) } else { None };
+    mount("fatewire", target, TYPE, MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
+    let owner = if let Users::Programs(_, Some(account)) = users { (account.uid, account.gid) } else { (user, group) };
+    let locks = if let Users::Programs(arbiter, _) = users { Some(Locks::start(arbiter)?) } else { None };
     let pages = Arc::new(WholePages::new(locks.is_some().then(|| device_number(path)).transpose()?));
     let threads = if locks.is_some() { THREADS_PER_FILE } else { THREADS_PER_FILE_SYSTEM.into() };
-    let file = OneFile { device, pages, locks, opens: AtomicU64::default() };
+    let file = OneFile { device, pages, locks, owner, opens: AtomicU64::default() };
     let mut config = Config::default();
     config.n_threads = Some(threads);
     let session = Session::from_fd(file, fuse.into(), SessionACL::All, config)?;
@@ -86,6 +101,8 @@ struct OneFile<D> {
     pages: Arc<WholePages>,
     /// It is `None` for [`Users::FileSystem`].
     locks: Option<Locks>,
+    /// The ids of its user and its group.
+    owner: (u32, u32),
     opens: AtomicU64,
 }
 
@@ -105,8 +122,8 @@ impl<D: Device> OneFile<D> {
             kind: FileType::RegularFile,
             perm: PERMISSIONS,
             nlink: 1,
-            uid: geteuid().as_raw(),
-            gid: getegid().as_raw(),
+            uid: self.owner.0,
+            gid: self.owner.1,
             rdev: 0,
             blksize: BLOCK_BYTES,
             flags: 0,
@@ -136,10 +153,10 @@ fn errno(cause: &Unserved) -> Errno {
 }
 
 /// Whether the file has the owner, mode and times that `changes` asks for. Nothing stores others.
-fn keeps_attributes(changes: &SetAttr) -> bool {
+fn keeps_attributes(changes: &SetAttr, owner: (u32, u32)) -> bool {
     changes.mode.is_none_or(|mode| mode.bits() & 0o7777 == PERMISSIONS)
-        && changes.uid.is_none_or(|user| user == geteuid().as_raw())
-        && changes.gid.is_none_or(|group| group == getegid().as_raw())
+        && changes.uid.is_none_or(|user| user == owner.0)
+        && changes.gid.is_none_or(|group| group == owner.1)
         && [changes.atime, changes.mtime].iter().flatten().all(|time| *time == TimeOrNow::Now)
 }
 
@@ -173,7 +190,7 @@ impl<D: Device> Filesystem for OneFile<D> {
         reply: ReplyAttr,
     ) {
         let outcome = match (changes.size, handle) {
-            _ if !keeps_attributes(&changes) => Err(Errno::EPERM),
+            _ if !keeps_attributes(&changes, self.owner) => Err(Errno::EPERM),
             (Some(0), None) if !may_be_in_truncate(request.pid()) => {
                 self.device.zero(0, self.device.bytes()).map_err(|error| errno(&error.into()))
             }

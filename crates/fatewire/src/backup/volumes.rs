@@ -174,7 +174,7 @@ impl Share {
 /// Gives `spec` the class of `volume` from `source`, if that was added or removed in between.
 fn add_class(spec: &mut Spec, volume: &NewRegion, source: &Spec) {
     if let Some((name, class)) = volume.class.as_ref().and_then(|it| source.classes.get_key_value(it)) {
-        spec.classes.entry(name.clone()).or_insert_with(|| class.clone());
+        spec.classes.entry(name.clone()).or_insert(*class);
     }
 }
 

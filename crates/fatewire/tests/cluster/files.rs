@@ -235,7 +235,7 @@ fn a_call_on_a_mapped_file_does_its_job_or_fails() {
     let cluster = with("region", "1TiB");
     let script = r#"echo 'a long line' > file; echo far | dd of=file bs=1G seek=999 conv=notrunc status=none
         echo short > file; head -c 12 file | tr '\0' .; dd if=file bs=1 skip=999G count=3 status=none | tr '\0' .; echo
-        for call in 'chmod 600' 'chown 1' 'chgrp 1' 'touch -d yesterday' 'fallocate -l 4096' 'chmod 666' touch 'fallocate -p -l 4096'
+        for call in 'chmod 666' 'chown 1' 'chgrp 1' 'touch -d yesterday' 'fallocate -l 4096' 'chmod 600' touch 'fallocate -p -l 4096'
         do $call file 2>&- && echo done || echo refused; done | uniq -c"#;
     assert_eq!(mapped(&cluster, script).ok(), "short\n.........\n      5 refused\n      3 done\n");
 }
