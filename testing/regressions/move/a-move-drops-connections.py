@@ -1,14 +1,9 @@
 """A Redis with 4,000 clients moves within one host. Each must keep its connection, or the move must be refused.
 
-Promise: docs/moving.md, "TCP connections: Kept between two processor blades of one host".
-Cause (read, and it fits the count): crates/host/checkpoint/src/sockets.rs:192 ignores a failed `sendmsg`. With the kernel's default `max_dgram_qlen` of 10 the
-locker takes 11 messages of 250.
-
 MODE=pause has 100 clients, and stops the controller's replicas for 13 s in the pause. A filled locker closes after 10 s (crates/host/node/src/processor/lockers.rs:12).
 MODE=restart has 100 clients, and restarts the other processor blade in the pause. Lockers do not outlast that, and only the chosen blade has one.
 CONTROL=1 moves it with 100 clients and no fault."""
 # id: move-7 at 27a980e6
-# expected to fail: `move` succeeds, but 1,250 of 4,000 connections are lost, or all.
 # variants: MODE=pause MODE=restart
 # one way: a movable service is always traced
 

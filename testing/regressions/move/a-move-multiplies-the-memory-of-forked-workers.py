@@ -1,13 +1,7 @@
 """A sleeping server has 60 forked workers, which share 40 MiB, under `--local 128MiB --memory-max 256MiB`. A move must keep it within both, or be refused.
 
-Promise: docs/local-memory.md, a page that is shared since a fork is charged and stored once; docs/moving.md, memory and limits are the same after a move.
-Cause (read): emptying gives up after 100 ms without progress (crates/access/pager/src/supervise/emptying.rs:23), and a shared page falls from the count only once its last
-process has let it go. CRIU then saves what is left once for each process, the pager copies those images twice, and the heir's workers no longer share them.
-
 CONTROL=1 has one worker."""
 # id: move-12 at 27a980e6
-# expected to fail: Sixty forked workers sharing 40 MiB take 790 MiB under a 128 MiB cap, and `--memory-max` ends the task.
-# loss: lost data
 # one way: a movable service is always traced
 
 import time

@@ -1,15 +1,10 @@
 """Each of two hosts has a Redis on the same Unix socket path, in a folder of its own. One is moved to the other's host.
 That must be refused, as it is for a taken port, or the resident's clients must still reach the resident.
 
-Promise: docs/moving.md refuses a host on which the service's address is taken.
-Cause (read): for a socket with a path, crates/host/checkpoint/src/survey.rs:161 notes only the folder. CRIU then unlinks whatever has that name.
-
 MODE=mode has no resident. The moved Redis has a file open that has the same contents on the other host, but another mode. survey.rs:234 compares only
 the contents, CRIU's restore refuses the mode, and Redis starts again empty.
 CONTROL=1 gives the resident another path, or the file the same mode."""
 # id: move-13 at 27a980e6
-# expected to fail: A moved Redis takes a resident's Unix socket path, and answers its clients. A file with another mode costs the memory.
-# loss: wrong answer
 # variants: MODE=mode
 # one way: a movable service is always traced
 

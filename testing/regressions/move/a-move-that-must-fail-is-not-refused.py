@@ -1,14 +1,7 @@
 """Two healthy services move, with no fault and no change during the move. Each must keep its memory, by moving or by a refusal.
 
-Promise: docs/moving.md, "What cannot move is refused" and runs on.
-Causes (read, and named in the log), in crates/access/pager/src/trace/moving unless named:
-- `at-its-limit` has no free descriptor, as a server has in a flood of clients. Parking needs some (departure.rs, `unpark`; injection.rs:109), and so does taking it back.
-- `no-capabilities` is root and has dropped its capabilities. connections.rs:21 has the program itself call `pidfd_getfd`, which then fails.
-
 CONTROL=1 moves nothing."""
 # id: move-6 at 27a980e6
-# expected to fail: The service restarts empty instead of being refused.
-# loss: lost data
 # one way: a movable service is always traced
 
 from harness import main, own_network

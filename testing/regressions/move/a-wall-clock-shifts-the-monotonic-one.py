@@ -1,13 +1,7 @@
 """A service moves to a host whose wall clock is an hour ahead, and whose uptime differs. Its monotonic clock must advance by the pause, and no more.
 
-Promise: docs/promises.md, "Wall clocks may do anything", and docs/moving.md, "Clocks: They have all advanced by the pause".
-Cause (read, and it fits the figures): crates/host/checkpoint/src/criu.rs:105 measures the pause between the two hosts' wall clocks. `move` prints that figure too.
-No namespace shifts the wall clock, so `skew.c` does it for Fatewire's processes on that host.
-
 MODE=behind makes that host an hour late, and lengthens the pause by 3 s, all of which is then missing. CONTROL=1 has only the other uptime."""
 # id: move-8 at 27a980e6
-# expected to fail: The monotonic clock leaps an hour, or skips the pause.
-# loss: wrong answer
 # variants: MODE=behind
 # one way: a movable service is always traced
 

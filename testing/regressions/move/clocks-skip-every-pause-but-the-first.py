@@ -1,13 +1,7 @@
 """A service that prints its clocks moves four times. Its monotonic and boot clocks must advance by each pause.
 
-Promise: docs/moving.md, "Clocks: They have all advanced by the pause". Otherwise a program's own leases last too long.
-Cause (read, and it fits the figures): crates/host/checkpoint/src/clocks.rs:8 knows only the image `timens-0.img`. A restored program is in a time namespace of
-its own, which CRIU saves as `timens-N.img`. So criu.rs:106 advances the clocks in a service's first move only.
-
 MODE=long holds the controller's replicas for 3 s in the last pause, all of which is then missing. CONTROL=1 moves it once."""
 # id: move-3 at 27a980e6
-# expected to fail: Monotonic clocks skip the pause, 3.06 of 3.13 s.
-# loss: wrong answer
 # variants: MODE=long
 # one way: a movable service is always traced
 

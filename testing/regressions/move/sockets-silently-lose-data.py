@@ -1,16 +1,7 @@
 """A service moves within one host. Its sockets must keep what the kernel has acknowledged and go on working, or the move must be refused.
 
-Promise: docs/moving.md keeps TCP connections within one host, and listeners and UDP sockets "go on".
-Causes (read), in crates/host/checkpoint/src/sockets.rs unless named:
-- `waiting`: a connection that has not been accepted yet dies with the source's listener (criu.rs:98, `--skip-in-flight`).
-- `unread-reply`, `reset`: line 48 takes a socket without a peer for no connection, so its unread bytes and its error become a clean end of file.
-- `signalling`, `copied`: lines 114 and 131 drop such connections without a word.
-- `multicast`, `options`: CRIU saves neither memberships nor these options, and the survey does not look.
-
 CONTROL=1 moves nothing."""
 # id: move-5 at 27a980e6
-# expected to fail: A received reply, or a reset, becomes a clean end of file. Unaccepted connections, multicast groups and socket options vanish.
-# loss: lost data
 # one way: a movable service is always traced
 
 from harness import main, own_network

@@ -1,13 +1,7 @@
 """A service has timers and event counters, and moves. Each must be as it was, or the move must be refused.
 
-Promise: docs/moving.md keeps "timers" the same, and advances all clocks by the pause.
-Cause (guessed from the figures): CRIU 4.2 restores these wrongly, and crates/host/checkpoint/src/survey.rs:141 lets every timerfd and eventfd pass.
-An absolute timerfd gets the whole seconds of the clock added to its remaining time, even if it is disarmed. An eventfd is made with 32 bits and no flags.
-
 CONTROL=1 moves nothing."""
 # id: move-4 at 27a980e6
-# expected to fail: Absolute timerfds fire 0.8 s early, and disarmed ones fire. Eventfds lose semaphore mode and high bits. For CPU time, see report-12.
-# loss: wrong answer
 # one way: a movable service is always traced
 
 from harness import main, own_network

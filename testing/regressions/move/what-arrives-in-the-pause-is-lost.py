@@ -1,13 +1,7 @@
 """A service reads a Unix datagram socket, as a syslog does, and moves within one host. Each message whose `send` succeeded must arrive.
 
-Promise: docs/moving.md, listeners "go on", and signals are "the same". Unix datagrams are reliable on Linux.
-Cause (read): the parked source lives on from CRIU's dump until its state is stored (crates/access/pager/src/supervise/departure.rs, `save`). The kernel
-accepts messages and signals for it meanwhile, and they die with it.
-
 MODE=signal sends it queued signals instead. CONTROL=1 leaves it where it is."""
 # id: move-16 at 27a980e6
-# expected to fail: Accepted Unix datagrams and signals are lost.
-# loss: lost data
 # variants: MODE=signal
 # one way: a movable service is always traced
 

@@ -2,14 +2,8 @@
 Its next read gives a clean end of file, which the sender never sent, and it publishes half of the upload. A client that is in the middle
 of a download gets a clean end of file too.
 
-Promises: docs/moving.md says that these connections are "closed", but a read must give the latest data "or an explicit failure error, never
-a half-applied one". Natively only a peer's own close gives an end of file, and a connection that is torn away gives ECONNRESET.
-Cause (read): crates/host/checkpoint/src/criu.rs:87 passes `--tcp-close`, with which CRIU makes a new socket and shuts it down, so reads give 0.
-Nothing sets SO_LINGER to zero on the source's sockets, so their peers get a FIN. CONTROL=1 does not move.
-"""
+CONTROL=1 does not move."""
 # id: report-3 at 27a980e6
-# expected to fail: Both ends get a clean end of file, so half an upload is published. The manual says only "closed".
-# loss: wrong answer
 # one way: a movable service is always traced
 
 import os

@@ -1,13 +1,8 @@
 """Redis is saving in the background. Five clients connected before that began, and five afterwards. It moves within one host.
 The later five lose their connections, with the writes that they then send.
 
-Promise (docs/moving.md): TCP connections are "kept between two processor blades of one host".
-Cause (read): the saving child shares the server's epoll instance, but lacks the newer descriptors. crates/host/checkpoint/src/sockets.rs:131 drops every
-socket that some process watches without having it open, though the parent has it under that very number. Any server with a forked helper is hit.
-CONTROL=1 moves it without a save.
-"""
+CONTROL=1 moves it without a save."""
 # id: report-4 at 27a980e6
-# expected to fail: Redis loses every client that connected after `BGSAVE` began.
 # one way: a movable service is always traced
 
 from harness import CONTROL, until

@@ -2,14 +2,8 @@
 after the service has stood still for 2 s. A few are refused because "some of its pages are pinned", though it pins none.
 By the manual, a drain then restarts such a service with empty memory.
 
-Promise (docs/moving.md): only what the table lists is refused, and `move` "names the cause". "Only CRIU's own refusals, and those of what has changed during
-the move, come after the pause has begun."
-Cause (read): crates/host/sys/src/proc.rs:92 takes a process with no `VmPin` line for pinned, and one that is exiting has none. The hold
-(crates/access/pager/src/supervise/departure.rs:150-167) probably stops a child of `vfork` before its `exec`, so that its parent can never stop.
-CONTROL=1 starts no children.
-"""
+CONTROL=1 starts no children."""
 # id: report-13 at 27a980e6
-# expected to fail: A service stands still for 2 s and the move is refused, in 64 of 100 tries. A few refusals falsely name pinned pages.
 # one way: a movable service is always traced
 
 import collections

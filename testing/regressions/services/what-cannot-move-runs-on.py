@@ -20,12 +20,11 @@ OBSTACLES = {
     "inotify": "ctypes.CDLL(None).inotify_init()",
     "mounted a file system": "os.mkdir('own'); ctypes.CDLL(None).mount(b'own', b'own', b'tmpfs', 0, None)",
     "a namespace": "ctypes.CDLL(None).unshare(0x04000000)",
-    "SO_REUSEADDR": "kept = socket.socket(); kept.bind(('', 7100)); kept.listen(); "
-    "peer = socket.create_connection(('127.0.0.1', 7100)); kept.accept()[0].close(); peer.close()",
+    "a descriptor that it has closed": "kept = select.epoll(); ends = os.pipe(); kept.register(ends[0]); os.dup(ends[0]); os.close(ends[0])",
     "not of one of its own processes": "kept = open(f'/proc/{os.getppid()}/stat')",
     "no longer there": "gone = os.dup2(0, 99); kept = open('/proc/self/fdinfo/99'); os.close(gone)",
 }
-PROGRAM = """import ctypes, fcntl, itertools, mmap, os, signal, socket, struct, tempfile, threading, time
+PROGRAM = """import ctypes, fcntl, itertools, mmap, os, select, signal, socket, struct, tempfile, threading, time
 heap = bytearray(os.urandom(1 << 20) * 40)
 def work():
     for count in itertools.count():

@@ -1,16 +1,8 @@
 """A service can still use the cluster after `move`. CONTROL=1 does not move it.
 
 The service runs `fatewire region list` on request. After a move each such command fails for good with "cannot use the credentials in
-.../services/r0-proc0/ID-0: No such file or directory", while `status` calls the rack healthy.
-
-Promise: docs/services.md, "`FATEWIRE_DIR` and `FATEWIRE_CREDENTIALS` are set, so it can use the cluster as its own tenant". docs/moving.md
-does not list them as lost, and does not refuse the move.
-
-Cause (proven by the message): the path in the program's environment names the processor blade and the attempt. That file is deleted when the
-attempt ends, and the heir's is written under another name (crates/host/node/src/processor/service_runner.rs:241 and 356).
-"""
+.../services/r0-proc0/ID-0: No such file or directory", while `status` calls the rack healthy."""
 # id: use-5 at 27a980e6
-# expected to fail: A moved service can never use the cluster again.
 
 from file_rack import FileRack
 from harness import CONTROL, main, need, until

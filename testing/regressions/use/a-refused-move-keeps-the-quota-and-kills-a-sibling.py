@@ -2,16 +2,8 @@
 
 A tenant may have 160 MiB of remote memory. Its quiet cache has 200 MB, all local. Its worker needs about 50 MiB of remote memory for each job.
 `move` writes the cache out until the quota is full, and is then refused. Those pages stay remote though the cache's cap has room for them, so the
-worker is ended at its next job, and the tenant can start no task. A drain begins with the same move.
-
-Promise: docs/moving.md, a move with "too little quota" is refused, "and the service runs on". `move --help`, "What cannot move is refused before
-anything stops". docs/operations.md, "No task dies of a drain, whatever its class".
-
-Cause (read): crates/access/pager/src/supervise/departure.rs:129-133 finds the lack only by evicting until the region may not grow, and lines 84-94
-bring nothing back after a refusal. Nothing compares the local memory with the quota beforehand.
-"""
+worker is ended at its next job, and the tenant can start no task. A drain begins with the same move."""
 # id: use-10 at 27a980e6
-# expected to fail: A refused move keeps the tenant's whole memory quota. A sibling is killed, and no task can start.
 
 import time
 

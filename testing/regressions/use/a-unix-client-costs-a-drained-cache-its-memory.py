@@ -1,16 +1,5 @@
-"""A drain keeps the memory of a movable Redis that has one idle client on its Unix socket. CONTROL=1 closes the client first.
-
-Promise: docs/moving.md, "`drain` does the same for every service that allows it". Its tables neither refuse Unix connections nor
-say that they are closed, and the project's own demo and recipe serve Redis on a Unix socket. The move is refused, so the drain
-restarts the service with empty memory and exits with 0. A drain that fails and leaves the cache running would pass too.
-
-Cause (proven by CRIU's message, "External socket is used"): crates/host/checkpoint/src/sockets.rs:42-57 knows only TCP
-connections, so a Unix connection is neither kept nor closed before the dump (criu.rs:98). crates/fatewire/src/apply/drain.rs:50-63
-then takes any refusal, even one that would pass a moment later, as a reason to start afresh.
-"""
+"""A drain keeps the memory of a movable Redis that has one idle client on its Unix socket. CONTROL=1 closes the client first."""
 # id: use-1 at 27a980e6
-# expected to fail: A drain empties a movable Redis, and exits with 0.
-# loss: lost data
 
 import socket
 

@@ -57,7 +57,9 @@ pub enum BlockingJob {
     /// Finds out whether an attempt could start, to answer the question that arrived on this link.
     TryStart(LinkId, Box<Trial>),
     /// Finds what the program with this process id needs of a host, to answer the question that arrived on this link.
-    Survey(LinkId, ServiceRow, u32),
+    Survey(LinkId, ServiceRow, u32, Vec<fatewire_wire::moving::Reading>),
+    /// Reads the host's clocks, to answer the question that arrived on this link.
+    ReadClocks(LinkId),
     /// Gives a launched attempt what its file now declares. It is done before any later job, and has no event.
     Amend(ServiceId, ServiceRow),
     /// Carries out a client's [`Call::CheckHolders`].

@@ -60,10 +60,15 @@ impl<H: Host> Processor<H> {
             Question::TryStart(trial) if *peer == Identity::Operator => {
                 return self.blocking_jobs.push(BlockingJob::TryStart(link, trial));
             }
-            Question::Survey(service) if *peer == Identity::Operator => match self.survey(link, service) {
-                Some(answer) => answer,
-                None => return,
-            },
+            Question::Clocks if *peer == Identity::Operator => {
+                return self.blocking_jobs.push(BlockingJob::ReadClocks(link));
+            }
+            Question::Survey(service, clocks) if *peer == Identity::Operator => {
+                match self.survey(link, service, clocks) {
+                    Some(answer) => answer,
+                    None => return,
+                }
+            }
             Question::Pause(service) => self.pause(service, peer),
             Question::Log(range) if acts_for(peer, &range.tenant) => {
                 return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
@@ -87,7 +92,8 @@ impl<H: Host> Processor<H> {
             Question::Log(_)
             | Question::TryStart(_)
             | Question::SizePool(_)
-            | Question::Survey(_)
+            | Question::Survey(..)
+            | Question::Clocks
             | Question::LastSignal
             | Question::HasGeneration(..)
             | Question::Follow { .. }

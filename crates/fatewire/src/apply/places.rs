@@ -2,6 +2,7 @@
 
 use super::pace;
 use crate::operate::Session;
+use crate::tasks;
 use anyhow::{Context, bail, ensure};
 use fatewire_control_state::query::{self, Query, ServiceStatus};
 use fatewire_wire::command::Refusal;
@@ -33,6 +34,12 @@ pub fn find_place(
     };
     let parts = session.current(rack, false)?.parts;
     let name_of = |trial: &Trial| parts.iter().find(|it| it.id == trial.row.processor.part).map(|it| &*it.name);
+    let candidates = processor.iter().map(|it| &**it).chain(trials.iter().filter_map(name_of));
+    let candidates =
+        Vec::from_iter(parts.iter().filter(|it| {
+            candidates.clone().take(TRIALS_MAX + 1).any(|name| name == it.name) || only == Some(&it.name)
+        }));
+    let clocks = if is_warm { tasks::moving::read_clocks(session, &candidates) } else { Vec::new() };
     let named = trials.into_iter().filter_map(|trial| Some((name_of(&trial)?, trial)));
     let trials = Vec::from_iter(named.filter(|(blade, _)| only.is_none_or(|only| only == *blade)).take(TRIALS_MAX));
     ensure!(
@@ -40,16 +47,23 @@ pub fn find_place(
         "{} is no other live processor blade that may take {name} and has room for it",
         only.unwrap_or("there")
     );
-    let mut ask = |blade: &str, question| pace::dial(session, rack, blade)?.ask_and_wait(&question, READING_TIME);
-    let survey = processor.as_ref().filter(|_| is_warm).map(|blade| ask(blade, Question::Survey(*id))).transpose();
+    let ask = |session: &mut Session, blade: &str, question| {
+        pace::dial(session, rack, blade)?.ask_and_wait(&question, READING_TIME)
+    };
+    let survey = processor
+        .as_ref()
+        .filter(|_| is_warm)
+        .map(|blade| ask(session, blade, Question::Survey(*id, clocks)))
+        .transpose();
     let survey = match survey.with_context(|| format!("{name} of {tenant} cannot move with its memory"))? {
         Some(Answer::Survey(survey)) => Some(*survey),
         _ => None,
     };
+    survey.iter().try_for_each(|it| tasks::moving::check_quota(session, rack, service, it.local_bytes))?;
     let mut refusals = Vec::new();
     for (blade, trial) in trials {
         let part = trial.row.processor.part;
-        match ask(blade, Question::TryStart(Trial { survey: survey.clone(), ..trial }.into())) {
+        match ask(session, blade, Question::TryStart(Trial { survey: survey.clone(), ..trial }.into())) {
             Ok(_) => return Ok(Some(part)),
             Err(why) => refusals.push(format!("on {blade}, {why:#}")),
         }

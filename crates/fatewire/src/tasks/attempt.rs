@@ -2,7 +2,9 @@
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};
 use anyhow::{Context, bail};
-use fatewire_checkpoint::{Criu, Locker, Nest};
+use fatewire_checkpoint::locker::Lockers;
+use fatewire_checkpoint::{Criu, Nest};
+use fatewire_config::CREDENTIALS_VARIABLE;
 use fatewire_pager::Movable;
 use fatewire_service::needs;
 use fatewire_service::reaper::{self, Start};
@@ -69,24 +71,30 @@ struct MovableArgs {
     /// The file in which the host notes the hashes of the service's files
     #[arg(long, required = false)]
     notes: PathBuf,
-    /// The inherited descriptor of the locker that has the last attempt's connections
-    #[arg(long)]
-    own_locker: Option<u32>,
-    /// Where the locker for the next attempt would be
+    /// The start of the paths of the service's lockers
     #[arg(long, required = false)]
-    next_locker: PathBuf,
+    lockers: PathBuf,
 }
 
 impl MovableArgs {
-    fn enter(&self, program: &Program) -> anyhow::Result<Movable> {
-        let own_locker = self.own_locker.map(exec::adopt).transpose()?.map(|it| Locker(it.into()));
+    fn enter(&self, global: &Global, program: &Program) -> anyhow::Result<Movable> {
+        let credentials = PathBuf::from(std::env::var_os(CREDENTIALS_VARIABLE).context("it has no credentials")?);
+        let nest =
+            Nest::enter(self.first_pid, &global.dir, &credentials).context("cannot make a process id namespace")?;
+        #[allow(unsafe_code, reason = "only the program knows how many threads it has")]
+        // SAFETY: this process has one thread.
+        unsafe {
+            std::env::set_var("FATEWIRE_DIR", Nest::CLUSTER);
+            std::env::set_var(CREDENTIALS_VARIABLE, Nest::CREDENTIALS);
+        }
+        let lockers = Lockers(self.lockers.clone());
         Ok(Movable {
-            nest: Nest::enter(self.first_pid).context("cannot make a process id namespace")?,
+            nest,
             criu: Criu(self.criu.clone()),
             notes: self.notes.clone(),
-            own_locker,
+            parcels: lockers.claim(),
             mounts: <_>::default(),
-            next_locker: self.next_locker.clone(),
+            lockers,
             volumes: program.volumes.iter().map(|it| it.path.clone().into()).collect(),
         })
     }
@@ -154,7 +162,7 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         Workload::Run(membership, program) => {
             let account = args.account.as_ref();
             let amendments = args.amendments.map(fatewire_sys::exec::adopt).transpose()?.map(Into::into);
-            let movable = args.movable.as_ref().map(|it| it.enter(&program)).transpose()?;
+            let movable = args.movable.as_ref().map(|it| it.enter(global, &program)).transpose()?;
             let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
             let attempt = crate::run::Attempt {
                 service,

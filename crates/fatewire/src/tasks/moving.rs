@@ -4,15 +4,20 @@ use crate::apply::pace;
 use crate::apply::places::find_place;
 use crate::cli::Global;
 use crate::operate::{Session, parts};
+use crate::units::show_size;
 use anyhow::{Context, anyhow, bail};
 use fatewire_control_state::query::{self, Query, ServiceStatus};
 use fatewire_control_state::status::{PartHealth, PartStatus};
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::moving::Reading;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::service::{Turn, Workload};
 use fatewire_wire::view::PartKind;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// How often a host's clocks are read. The quickest answer counts.
+const CLOCK_SAMPLES: usize = 3;
 
 /// The longest that a stop waits for a move. A program that is still being written out then runs, and can be stopped.
 const ARRIVAL_WAIT: Duration = Duration::from_secs(20);
@@ -20,7 +25,7 @@ const ARRIVAL_WAIT: Duration = Duration::from_secs(20);
 /// Move a running service to another processor blade, with its memory
 ///
 /// Its class must have `movable = true`, it must run as root, and both hosts need CRIU. What cannot move is refused before
-/// anything stops. Its listeners go on, and its connections are closed if it changes hosts.
+/// anything stops. Its listeners go on, and its connections are reset if it changes hosts.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire move cache
@@ -157,6 +162,51 @@ pub fn carry(
         Ok(None)
     })?;
     Ok(outcome.expect("the wait ends with one"))
+}
+
+/// What the clocks of these processor blades showed at one instant, to within half a round trip. Those that do not answer are left out.
+pub fn read_clocks(session: &Session, blades: &[&PartStatus]) -> Vec<Reading> {
+    let (credentials, instant) = (&session.credentials, Instant::now());
+    let read = |blade: &PartStatus| {
+        let mut processor = super::Processor::dial(credentials, blade).ok()?;
+        let samples = (0..CLOCK_SAMPLES).map_while(|_| {
+            let asked = instant.elapsed();
+            let Answer::Clocks(reading) = processor.ask(&Question::Clocks).ok()? else { return None };
+            Some((asked, instant.elapsed(), reading))
+        });
+        let (asked, answered, reading) = samples.min_by_key(|(asked, answered, _)| *answered - *asked)?;
+        let since = i64::try_from(((asked + answered) / 2).as_nanos()).ok()?;
+        Some(Reading { nanos: reading.nanos.map(|it| it - since), ..reading })
+    };
+    std::thread::scope(|scope| {
+        let readers = Vec::from_iter(blades.iter().map(|blade| scope.spawn(|| read(blade))));
+        readers.into_iter().filter_map(|it| it.join().expect("a panic ends the process")).collect()
+    })
+}
+
+/// Fails if the service's tenant lacks the quota for what is local. A move that found this out would keep all that there is.
+pub fn check_quota(
+    session: &mut Session,
+    rack: RackId,
+    ServiceStatus { name, tenant, task, .. }: &ServiceStatus,
+    local_bytes: u64,
+) -> anyhow::Result<()> {
+    let query::Answer::Tenants(tenants) = session.client.query_majority(rack, Query::Tenants)? else {
+        bail!("the controller gave an unexpected answer")
+    };
+    let own = tenants.into_iter().find(|it| it.name == *tenant);
+    let Some(spare) = own.and_then(|it| Some(it.quota.memory?.saturating_sub(it.memory_bytes))) else { return Ok(()) };
+    let status = session.current(rack, &**name)?;
+    let Some(task) = status.tasks.iter().find(|it| Some(it.id) == *task) else { return Ok(()) };
+    let needed = local_bytes.saturating_sub(task.copied_bytes);
+    let unused = task.private.as_ref().map_or(0, |it| it.bytes).saturating_sub(task.remote_bytes);
+    anyhow::ensure!(
+        needed <= spare + unused,
+        "{name} of {tenant} runs on, because its tenant's quota has room for {} of the {} that are local",
+        show_size(spare + unused),
+        show_size(needed)
+    );
+    Ok(())
 }
 
 fn has_no_processor(session: &mut Session, rack: RackId) -> bool {

@@ -1,7 +1,8 @@
 //! Runs CRIU, which saves and restores all of a program's state but its remote pages.
 
-use crate::{clocks, files};
+use crate::files;
 use anyhow::{Context, bail, ensure};
+use fatewire_sys::carry;
 use fatewire_sys::thread::Tid;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount, fsopen};
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use std::fs;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// The variable that names CRIU for a processor blade, if that is not `criu`.
 pub const CRIU_VARIABLE: &str = "FATEWIRE_CRIU";
@@ -21,6 +22,8 @@ const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin
 pub(crate) const FOLDER_OPTION: &str = "--images-dir";
 /// A file of an image begins with two magic numbers. Its entries follow, each after its length.
 pub(crate) const MAGIC_BYTES: usize = 8;
+/// Without this file, CRIU restores a program in its own time namespace.
+const CLOCKS: &str = "timens-0.img";
 const LOG: &str = "log";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -32,8 +35,6 @@ pub struct Criu(pub OsString);
 #[derive(Serialize, Deserialize)]
 pub struct Images {
     files: Vec<(String, ByteBuf)>,
-    /// No later than the moment at which the program's clocks were read.
-    began: SystemTime,
     /// The inode of the pipe to the service's log, which the heir replaces with its own.
     log_pipe: u64,
 }
@@ -42,7 +43,7 @@ pub struct Images {
 pub struct Run {
     child: Child,
     folder: Folder,
-    began: (Instant, SystemTime),
+    began: Instant,
 }
 
 /// A file system in memory that is mounted nowhere, and so goes with this process.
@@ -84,10 +85,9 @@ impl Criu {
         Ok(())
     }
 
-    fn start(&self, action: &str, folder: Folder, options: &[&str]) -> anyhow::Result<Run> {
-        let mut command = self.command(action);
-        command.args(["--file-locks", "--manage-cgroups=ignore", "--tcp-close", "--log-file", LOG]).args(options);
-        let began = (Instant::now(), SystemTime::now());
+    fn start(mut command: Command, folder: Folder, options: &[&str]) -> anyhow::Result<Run> {
+        command.args(["--file-locks", "--manage-cgroups=ignore", "--log-file", LOG]).args(options);
+        let began = Instant::now();
         Ok(Run {
             child: command.arg(FOLDER_OPTION).arg(folder.path()).spawn().context("cannot start CRIU")?,
             folder,
@@ -97,30 +97,34 @@ impl Criu {
 
     /// Begins to save the untraced process `first` and its descendants, which stay as they are.
     pub fn dump(&self, first: Tid) -> anyhow::Result<Run> {
-        self.start("dump", Folder::new()?, &["--leave-running", "--skip-in-flight", "--tree", &first.0.to_string()])
+        let mut command = self.command("dump");
+        carry::join_clocks(&mut command, fs::File::open(format!("/proc/{}/ns/time", first.0))?.into());
+        Self::start(command, Folder::new()?, &["--leave-running", "--tree", &first.0.to_string()])
     }
 
     /// Begins to restore a program as a child of the calling thread. Its log becomes this process's standard error.
-    pub fn restore(&self, Images { files, began, log_pipe }: Images) -> anyhow::Result<Run> {
+    /// Its clocks get these [`offsets`](crate::clocks::Clocks::offsets).
+    pub fn restore(&self, Images { files, log_pipe }: Images, offsets: String) -> anyhow::Result<Run> {
         let folder = Folder::new()?;
         for (name, bytes) in files {
-            let pause = began.elapsed().unwrap_or_default();
             let bytes = match &*name {
-                clocks::FILE => clocks::advanced(&bytes, pause)?,
+                CLOCKS => continue,
                 files::FILE => files::unchecked(&bytes)?,
                 _ => bytes.into_vec(),
             };
             fs::write(folder.path().join(name), bytes)?;
         }
         let log = format!("fd[2]:pipe:[{log_pipe}]");
-        self.start("restore", folder, &["--restore-detached", "--restore-sibling", "--inherit-fd", &log])
+        let mut command = self.command("restore");
+        carry::shift_clocks(&mut command, offsets);
+        Self::start(command, folder, &["--restore-detached", "--restore-sibling", "--inherit-fd", &log])
     }
 }
 
 impl Run {
     /// Whether CRIU has ended. One that takes too long is killed.
     pub fn has_ended(&mut self) -> bool {
-        if self.began.0.elapsed() > TIMEOUT {
+        if self.began.elapsed() > TIMEOUT {
             let _ = self.child.kill();
         }
         !matches!(self.child.try_wait(), Ok(None))
@@ -154,7 +158,7 @@ impl Run {
                 files.push((name.to_owned(), fs::read(entry.path())?.into()));
             }
         }
-        Ok(Images { files, began: self.began.1, log_pipe: rustix::fs::fstat(std::io::stderr())?.st_ino })
+        Ok(Images { files, log_pipe: rustix::fs::fstat(std::io::stderr())?.st_ino })
     }
 }
 

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
 use std::time::Duration;
 
 /// The address of the loop in which a program's threads wait while no pager follows them. Nothing else is mapped near it.
@@ -31,9 +32,15 @@ pub struct Nest {
 }
 
 impl Nest {
+    /// The path of the cluster's folder, which is the same in the nest of every attempt on every host.
+    pub const CLUSTER: &str = "/proc/1/cwd";
+    /// The same for the attempt's credentials.
+    pub const CREDENTIALS: &str = "/proc/1/fd/0";
+
     /// Goes on in a new nest, as its process `first_pid`. This process must be root's, and have one thread. It stays behind,
-    /// and exits as the one inside has once the nest is empty.
-    pub fn enter(first_pid: u32) -> io::Result<Self> {
+    /// and exits as the one inside has once the nest is empty. The `cluster`'s folder and the attempt's `credentials` are then at
+    /// [`Nest::CLUSTER`] and [`Nest::CREDENTIALS`].
+    pub fn enter(first_pid: u32, cluster: &Path, credentials: &Path) -> io::Result<Self> {
         let (outside, own) = (File::open("/proc")?, process::pidfd_open(process::getpid(), PidfdFlags::empty())?);
         fatewire_sys::child::send_children_to_new_namespace()?;
         if fork_lone_thread()?.is_some() {
@@ -42,9 +49,15 @@ impl Nest {
         fatewire_sys::mount::isolate()?;
         mount("proc", "/proc", "proc", MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC, None)?;
         std::fs::write("/proc/sys/kernel/ns_last_pid", first_pid.saturating_sub(1).to_string())?;
+        let (stdin, folder) = (rustix::io::fcntl_dupfd_cloexec(io::stdin(), 3)?, std::env::current_dir()?);
+        rustix::stdio::dup2_stdin(File::open(credentials)?)?;
+        std::env::set_current_dir(cluster)?;
         match fork_lone_thread()? {
             Some(pager) => be_init(Pid::from_raw(pager.0).expect("a child has an id"), own),
-            None => Ok(Self { outside }),
+            None => {
+                rustix::stdio::dup2_stdin(stdin)?;
+                std::env::set_current_dir(folder).map(|()| Self { outside })
+            }
         }
     }
 

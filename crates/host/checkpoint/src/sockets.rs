@@ -1,216 +1,249 @@
-//! Finds a program's sockets, and keeps its TCP connections open while it moves within one network.
-//!
-//! CRIU restores every connection as closed. But the source can leave the sockets themselves in a *locker*, which a processor
-//! blade in the same network has opened for the heir. The kernel goes on taking their data, so no packet is lost.
+//! Describes a socket, and makes one that can stand in for it where it cannot go itself.
 
-use fatewire_sys::proc;
-use fatewire_sys::thread::Tid;
-use procfs::net::TcpState;
-use rustix::fs::OFlags;
-use rustix::net::{
-    self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-};
-use rustix::net::{SendFlags, SocketType, sockopt};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use crate::options::Options;
+use anyhow::{Context, anyhow, ensure};
+use fatewire_sys::carry;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, Protocol, SocketAddrAny, SocketAddrUnix, SocketFlags, SocketType, sockopt};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::ffi::OsStr;
-use std::fs::{self, File};
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
-use std::net::SocketAddr;
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::net::UnixDatagram;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-/// The most descriptors in one message.
-const BATCH: usize = 250;
-
-/// What a socket asks of a host.
-pub(crate) enum Use {
-    Listener(SocketAddr),
-    Datagrams(SocketAddr),
-    Path(PathBuf),
-    /// An abstract name.
-    Name(SocketType, Vec<u8>),
-    Connection,
-    Nothing,
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Socket {
+    /// A listener, a socket for datagrams, or one that has not been used yet.
+    Endpoint(Box<Endpoint>),
+    /// One end of a stream, in any state. Its stand-in has been reset.
+    Connection { family: u16, kind: u32, linger: Option<Duration> },
+    /// Nothing can stand in for it. This says what it is.
+    Unique(String),
 }
 
-/// A copy of a process's socket, and its use. The lists in `/proc/net` would take tens of milliseconds to read.
-pub(crate) fn inspect(process: Tid, descriptor: i32) -> io::Result<(OwnedFd, Use)> {
-    let process = pidfd_open(Pid::from_raw(process.0).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
-    let socket = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
-    let Ok(name) = net::getsockname(&socket) else { return Ok((socket, Use::Nothing)) };
-    let found = match (SocketAddr::try_from(name.clone()), sockopt::socket_type(&socket)?) {
-        (Ok(address), SocketType::STREAM) if sockopt::socket_acceptconn(&socket)? => Use::Listener(address),
-        (Ok(_), SocketType::STREAM) if net::getpeername(&socket).is_ok() => Use::Connection,
-        (Ok(address), SocketType::DGRAM) if address.port() != 0 => Use::Datagrams(address),
-        (_, kind) => match &net::SocketAddrUnix::try_from(name) {
-            Ok(unix) if let Some(path) = unix.path_bytes() => Use::Path(OsStr::from_bytes(path).into()),
-            Ok(unix) if let Some(name) = unix.abstract_name() => Use::Name(kind, name.into()),
-            _ => Use::Nothing,
-        },
-    };
-    Ok((socket, found))
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Endpoint {
+    family: u16,
+    pub kind: u32,
+    protocol: u32,
+    options: Options,
+    pub name: Option<Address>,
+    /// The owner, the group and the mode of a Unix socket's file, and its device and inode.
+    pub file: Option<([u32; 3], (u64, u64))>,
+    peer: Option<Address>,
+    backlog: Option<i32>,
 }
 
-/// One place in which a process has a connection.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Hold {
-    /// The process.
-    pub process: i32,
-    /// The socket's inode.
-    pub socket: u64,
-    /// Its descriptor there.
-    pub descriptor: u32,
-    /// How it is held.
-    pub way: Way,
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Address {
+    Ip(SocketAddr),
+    Path(OsString),
+    Abstract(Vec<u8>),
 }
 
-/// How a connection is held.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the variants explain their fields")]
-pub enum Way {
-    /// The descriptor itself, which an `exec` may close.
-    Open { closes_on_exec: bool },
-    /// The epoll instance with this descriptor watches it for these events, and reports this data.
-    Watched { epoll: u32, events: u32, data: u64 },
-}
-
-/// A parked program's connections.
-#[derive(Default)]
-pub struct Connections {
-    /// By inode.
-    pub sockets: BTreeMap<u64, OwnedFd>,
-    /// Each [`Way::Open`] comes before any other.
-    pub holds: Vec<Hold>,
-}
-
-impl Connections {
-    /// Finds those of these processes that an heir could take over.
-    pub fn find(processes: impl Iterator<Item = Tid>) -> anyhow::Result<Self> {
-        let (mut this, mut watches) = (Self::default(), Vec::new());
-        for id in processes {
-            for entry in procfs::process::Process::new(id.0)?.fd()? {
-                let procfs::process::FDInfo { fd, target, .. } = entry?;
-                let (process, descriptor) = (id.0, fd.cast_unsigned());
-                match target {
-                    procfs::process::FDTarget::Socket(socket) => {
-                        let copy = match inspect(id, fd)? {
-                            (copy, Use::Connection) => copy,
-                            (copy, Use::Listener(address)) if !sockopt::socket_reuseaddr(&copy)? => {
-                                check_no_remains(address.port())?;
-                                continue;
-                            }
-                            _ => continue,
-                        };
-                        let flags = proc::descriptor_field(id, &fd.to_string(), "flags:", 8);
-                        let flags = OFlags::from_bits_retain(
-                            flags.ok_or(io::Error::from(io::ErrorKind::NotFound))?.try_into()?,
-                        );
-                        // Its signals would go to a process that has ended.
-                        if !flags.contains(OFlags::ASYNC) {
-                            let way = Way::Open { closes_on_exec: flags.contains(OFlags::CLOEXEC) };
-                            this.holds.push(Hold { process, socket, descriptor, way });
-                            this.sockets.insert(socket, copy);
-                        }
-                    }
-                    procfs::process::FDTarget::AnonInode(kind) if kind == "[eventpoll]" => {
-                        let lines = proc::read(id, &format!("fdinfo/{fd}"))?;
-                        watches.extend(lines.lines().filter_map(|line| watch(line, process, descriptor)));
-                    }
-                    _ => {}
-                }
-            }
+impl Address {
+    fn of(address: SocketAddrAny) -> Option<Self> {
+        if let Ok(address) = SocketAddr::try_from(address.clone()) {
+            return (address.port() != 0 || !address.ip().is_unspecified()).then_some(Self::Ip(address));
         }
-        // A watch can be set again only under the descriptor that it has.
-        let place = |it: &Hold| (it.process, it.descriptor, it.socket);
-        let open = std::collections::BTreeSet::from_iter(this.holds.iter().map(place));
-        watches.iter().filter(|it| !open.contains(&place(it))).for_each(|it| _ = this.sockets.remove(&it.socket));
-        this.holds.extend(watches);
-        this.holds.retain(|it| this.sockets.contains_key(&it.socket));
-        Ok(this)
+        let unix = SocketAddrUnix::try_from(address).ok()?;
+        let path = unix.path_bytes().map(|it| Self::Path(OsStr::from_bytes(it).into()));
+        path.or(unix.abstract_name().map(|it| Self::Abstract(it.into())))
+    }
+
+    fn raw(&self) -> io::Result<SocketAddrAny> {
+        Ok(match self {
+            Self::Ip(address) => (*address).into(),
+            Self::Path(path) => SocketAddrUnix::new(&**path)?.into(),
+            Self::Abstract(name) => SocketAddrUnix::new_abstract_name(name)?.into(),
+        })
     }
 }
 
-/// Fails if closed connections would keep the heir from this port.
-fn check_no_remains(port: u16) -> anyhow::Result<()> {
-    let mut all = procfs::net::tcp()?.into_iter().chain(procfs::net::tcp6().unwrap_or_default());
-    let has_any = all.any(|it| it.local_address.port() == port && it.inode == 0 && it.state != TcpState::Established);
-    anyhow::ensure!(!has_any, "closed connections still hold its port {port}, since it listens without SO_REUSEADDR");
+/// What a file is ready for now.
+pub(crate) fn readiness(file: impl AsFd) -> io::Result<PollFlags> {
+    let mut all = [PollFd::new(&file, PollFlags::IN | PollFlags::OUT | PollFlags::RDHUP)];
+    poll(&mut all, Some(&Timespec::default()))?;
+    Ok(all[0].revents())
+}
+
+/// The present path of a Unix socket's file, and that file.
+fn own_file(socket: &OwnedFd) -> io::Result<(PathBuf, fs::Metadata)> {
+    let file = File::from(carry::socket_file(socket)?);
+    Ok((fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?, file.metadata()?))
+}
+
+/// The files that a socket or its peer is bound to. It keeps their file system in use.
+pub(crate) fn paths(socket: &OwnedFd) -> impl Iterator<Item = PathBuf> {
+    let is_unix = sockopt::socket_domain(socket) == Ok(AddressFamily::UNIX);
+    let peer = is_unix.then(|| Address::of(net::getpeername(socket).ok()??)).flatten();
+    let peer = if let Some(Address::Path(path)) = peer { fs::canonicalize(path).ok() } else { None };
+    is_unix.then(|| own_file(socket).ok()).flatten().map(|(path, _)| path).into_iter().chain(peer)
+}
+
+fn make(family: u16, kind: u32, protocol: u32) -> io::Result<OwnedFd> {
+    let protocol = protocol.try_into().ok().map(Protocol::from_raw);
+    Ok(net::socket_with(AddressFamily::from_raw(family), SocketType::from_raw(kind), SocketFlags::CLOEXEC, protocol)?)
+}
+
+/// Fails if a Unix socket could not have this path without taking it from another, other than the one with the file `own`.
+pub(crate) fn check_path(path: &Path, own: Option<(u64, u64)>) -> anyhow::Result<()> {
+    let Ok(found) = fs::symlink_metadata(path) else { return Ok(()) };
+    // A listener refuses this for its type, and never hears of it.
+    let is_unused = || {
+        make(AddressFamily::UNIX.as_raw(), SocketType::DGRAM.as_raw(), 0).is_ok_and(|it| {
+            SocketAddrUnix::new(path).and_then(|path| net::connect(it, &path)) == Err(Errno::CONNREFUSED)
+        })
+    };
+    let is_free = found.file_type().is_socket() && (own == Some((found.dev(), found.ino())) || is_unused());
+    ensure!(is_free, "it could not have the socket {path:?}, which another program has");
     Ok(())
 }
 
-/// Reads a line such as `tfd: 7 events: 19 data: 7 pos:0 ino:4f2a sdev:9`.
-fn watch(line: &str, process: i32, epoll: u32) -> Option<Hold> {
-    let number =
-        |label: &str, radix| u64::from_str_radix(line.split_once(label)?.1.split_whitespace().next()?, radix).ok();
-    let way = Way::Watched { epoll, events: number("events:", 16)?.try_into().ok()?, data: number("data:", 16)? };
-    Some(Hold { process, socket: number("ino:", 16)?, descriptor: number("tfd:", 10)?.try_into().ok()?, way })
+impl Socket {
+    /// It is `None` for what CRIU saves: a netlink socket, or one end of a pair that has no names.
+    pub fn of(socket: &OwnedFd) -> io::Result<Option<Self>> {
+        let (family, kind) = (sockopt::socket_domain(socket)?, sockopt::socket_type(socket)?);
+        let protocol = sockopt::socket_protocol(socket)?.map_or(0, |it| it.as_raw().get());
+        let is_ip = matches!(family, AddressFamily::INET | AddressFamily::INET6);
+        let is_known = match (kind, protocol.cast_signed()) {
+            _ if family == AddressFamily::NETLINK => return Ok(None),
+            (SocketType::STREAM, libc::IPPROTO_TCP | libc::IPPROTO_MPTCP) | (SocketType::DGRAM, libc::IPPROTO_UDP)
+                if is_ip =>
+            {
+                true
+            }
+            _ => family == AddressFamily::UNIX,
+        };
+        if !is_known {
+            return Ok(Some(Self::Unique(format!("a socket of family {} and protocol {protocol}", family.as_raw()))));
+        }
+        let (mut name, peer) = (Address::of(net::getsockname(socket)?), net::getpeername(socket).ok());
+        let (has_peer, peer) = (peer.is_some(), peer.flatten().and_then(Address::of));
+        if has_peer && name.is_none() && peer.is_none() {
+            return Ok(None);
+        }
+        let (is_listener, is_stream) = (sockopt::socket_acceptconn(socket)?, kind != SocketType::DGRAM);
+        let (family, kind) = (family.as_raw(), kind.as_raw());
+        // One that is being connected, or has ended, has no peer either.
+        if is_stream && !is_listener && (has_peer || readiness(socket)? - PollFlags::OUT != PollFlags::HUP) {
+            return Ok(Some(Self::Connection { family, kind, linger: sockopt::socket_linger(socket)? }));
+        }
+        let unique = |what: &str| Ok(Some(Self::Unique(what.into())));
+        let mut file = None;
+        if let Some(Address::Path(given)) = &mut name {
+            let (path, found) = own_file(socket)?;
+            if Path::new(given).is_relative() || Path::new(given).file_name() != path.file_name() {
+                *given = path.into();
+            }
+            if found.nlink() == 0 || SocketAddrUnix::new(&**given).is_err() {
+                return unique("a Unix socket whose file has been deleted or has too long a path");
+            }
+            file = Some(([found.uid(), found.gid(), found.mode()], (found.dev(), found.ino())));
+        }
+        let is_scoped = |it: &Address| matches!(it, Address::Ip(SocketAddr::V6(it)) if it.scope_id() != 0);
+        if has_peer != peer.is_some() || name.iter().chain(&peer).any(is_scoped) {
+            return unique("a socket whose address means nothing on another host");
+        }
+        let options = match Options::of(socket, &make(family, kind, protocol)?) {
+            Ok(options) => options,
+            Err(what) => return unique(&what),
+        };
+        // `tcpi_sacked` holds it. A Unix listener gets the most that is allowed.
+        let info = carry::option(socket, libc::IPPROTO_TCP, libc::TCP_INFO).unwrap_or_default();
+        let backlog = is_listener
+            .then(|| info.get(28..).and_then(<[u8]>::first_chunk).map_or(i32::MAX, |it| i32::from_ne_bytes(*it)));
+        Ok(Some(Self::Endpoint(Endpoint { family, kind, protocol, options, name, file, peer, backlog }.into())))
+    }
+
+    /// Makes its stand-in, but for [`Socket::connect`].
+    pub fn rebuild(&self) -> anyhow::Result<OwnedFd> {
+        match self {
+            Self::Endpoint(endpoint) => endpoint.rebuild(),
+            Self::Connection { family, kind, .. } => Ok(reset(*family, *kind)?),
+            Self::Unique(what) => Err(anyhow!("it has {what}, which did not reach this host")),
+        }
+    }
+
+    /// Gives a stand-in its peer, which may be another stand-in. If that is not here, each `send` fails and says so.
+    pub fn connect(&self, socket: &OwnedFd) {
+        if let Self::Endpoint(endpoint) = self {
+            let _ = endpoint.peer.as_ref().map(|peer| anyhow::Ok(net::connect(socket, &peer.raw()?)?));
+        }
+    }
 }
 
-/// A Unix socket, in whose queue connections wait for an heir.
-pub struct Locker(pub UnixDatagram);
-
-impl Locker {
-    /// The path of a service's, in a folder that only root can change.
-    pub fn path(folder: &Path, tenant: &str, name: &str) -> PathBuf {
-        let hash = ring::digest::digest(&ring::digest::SHA256, format!("{tenant} {name}").as_bytes());
-        folder.join(format!("locker {:x}", u128::from_le_bytes(*hash.as_ref().first_chunk().expect("it is longer"))))
+impl Endpoint {
+    fn rebuild(&self) -> anyhow::Result<OwnedFd> {
+        let socket = make(self.family, self.kind, self.protocol)?;
+        self.options.apply(&socket).map_err(|what| anyhow!("it has {what}"))?;
+        if let Some(Address::Path(path)) = &self.name {
+            check_path(path.as_ref(), None)?;
+            let _ = fs::remove_file(path);
+        }
+        // The remains of closed connections must not keep it from its port.
+        let reuses = sockopt::socket_reuseaddr(&socket)?;
+        sockopt::set_socket_reuseaddr(&socket, reuses || self.kind == SocketType::STREAM.as_raw())?;
+        self.name
+            .iter()
+            .try_for_each(|it| anyhow::Ok(net::bind(&socket, &it.raw()?)?))
+            .context("cannot bind a socket")?;
+        if let (Some(Address::Path(path)), Some(([user, group, mode], _))) = (&self.name, self.file) {
+            std::os::unix::fs::chown(path, Some(user), Some(group))?;
+            fs::set_permissions(path, Permissions::from_mode(mode))?;
+        }
+        self.backlog.iter().try_for_each(|it| net::listen(&socket, *it))?;
+        sockopt::set_socket_reuseaddr(&socket, reuses)?;
+        Ok(socket)
     }
+}
 
-    /// Gives `act` a path that is short enough for a socket.
-    fn at<T>(path: &Path, act: impl FnOnce(PathBuf) -> io::Result<T>) -> io::Result<T> {
-        let folder = File::open(path.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
-        act(Path::new("/proc/self/fd").join(folder.as_raw_fd().to_string()).join(path.file_name().unwrap_or_default()))
+/// A socket whose next read gives `ECONNRESET`.
+fn reset(family: u16, kind: u32) -> io::Result<OwnedFd> {
+    if family == AddressFamily::UNIX.as_raw() {
+        let (own, peer) = net::socketpair(AddressFamily::UNIX, SocketType::from_raw(kind), SocketFlags::CLOEXEC, None)?;
+        // A peer that leaves data unread resets its connection.
+        rustix::io::write(&own, &[0])?;
+        drop(peer);
+        return Ok(own);
     }
+    let socket = make(family, kind, 0)?;
+    let here: IpAddr =
+        if family == AddressFamily::INET.as_raw() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
+    // It aborts a connection to itself. On a host with no loopback it stays unconnected, and its reads give `ENOTCONN`.
+    rustix::io::ioctl_fionbio(&socket, true)?;
+    let _ =
+        net::bind(&socket, &SocketAddr::new(here, 0)).and_then(|()| net::connect(&socket, &net::getsockname(&socket)?));
+    net::connect_unspec(&socket)?;
+    Ok(socket)
+}
 
-    /// Opens one, in place of any earlier one.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let _ = fs::remove_file(path);
-        let socket = Self::at(path, UnixDatagram::bind)?;
-        fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600)).map(|()| Self(socket))
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    /// The way into one, if that is open.
-    pub fn find(path: &Path) -> Option<Self> {
-        let socket = UnixDatagram::unbound().ok()?;
-        Self::at(path, |path| socket.connect(path)).ok().map(|()| Self(socket))
-    }
-
-    /// Leaves connections in one that was found. Those for which there is no room will be closed.
-    pub fn fill(&self, connections: &Connections) {
-        let all = Vec::from_iter(connections.sockets.values().map(AsFd::as_fd));
-        // Otherwise the heir's listener could not have their port.
-        all.iter().for_each(|it| _ = sockopt::set_socket_reuseaddr(it, true));
-        for batch in all.chunks(BATCH) {
-            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(BATCH))];
-            let mut control = SendAncillaryBuffer::new(&mut space);
-            control.push(SendAncillaryMessage::ScmRights(batch));
-            let _ = net::sendmsg(&self.0, &[IoSlice::new(&[0])], &mut control, SendFlags::DONTWAIT);
+    #[test]
+    fn a_cut_connection_never_reads_as_ended() {
+        for family in [AddressFamily::INET, AddressFamily::UNIX] {
+            let socket = reset(family.as_raw(), SocketType::STREAM.as_raw()).unwrap();
+            assert!(matches!(Socket::of(&socket).unwrap(), None | Some(Socket::Connection { .. })));
+            assert_eq!(rustix::io::read(&socket, &mut [0]), Err(Errno::CONNRESET));
         }
     }
 
-    /// Whether anything waits in it.
-    pub fn is_filled(&self) -> bool {
-        net::recv(&self.0, &mut [0], RecvFlags::DONTWAIT | RecvFlags::PEEK).is_ok()
-    }
-
-    /// Takes out all that waits in it, by inode.
-    pub fn empty(&self) -> BTreeMap<u64, OwnedFd> {
-        let (mut sockets, mut space) =
-            (BTreeMap::new(), [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(BATCH))]);
-        let (mut control, flags) =
-            (RecvAncillaryBuffer::new(&mut space), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
-        while net::recvmsg(&self.0, &mut [IoSliceMut::new(&mut [0])], &mut control, flags).is_ok() {
-            for message in control.drain() {
-                if let RecvAncillaryMessage::ScmRights(batch) = message {
-                    sockets.extend(batch.filter_map(|it| Some((rustix::fs::fstat(&it).ok()?.st_ino, it))));
-                }
-            }
-        }
-        sockets
+    #[test]
+    fn a_listeners_stand_in_has_its_address_and_options() {
+        let listener = OwnedFd::from(std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        sockopt::set_tcp_user_timeout(&listener, 5000).unwrap();
+        let (name, socket) = (net::getsockname(&listener).unwrap(), Socket::of(&listener).unwrap().unwrap());
+        drop(listener);
+        let made = socket.rebuild().unwrap();
+        assert_eq!((net::getsockname(&made), sockopt::tcp_user_timeout(&made)), (Ok(name), Ok(5000)));
     }
 }

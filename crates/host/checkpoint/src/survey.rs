@@ -1,12 +1,16 @@
 //! Finds what a running program needs of its host, and whether another host has all of that.
 //!
-//! CRIU refuses much by itself while the program can still go on. This covers what it would find only as it restores, or never.
+//! Each kind of descriptor and mapping must be one that is known to survive a move.
 
-use crate::sockets::{self, Use};
+use crate::STATE_VERSION;
+use crate::clocks::boot;
+use crate::descriptors::KNOWN_KINDS;
+use crate::inspect;
+use crate::sockets::{self, Address, Socket};
 use anyhow::{Context, bail, ensure};
 use fatewire_sys::thread::Tid;
 use fatewire_sys::{loop_device, proc};
-use fatewire_wire::moving::{File, Host, Survey};
+use fatewire_wire::moving::{File, Host, Reading, Survey};
 use procfs::process::{FDTarget, MMPermissions, MMapPath, Process};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketType};
 use std::collections::BTreeSet;
@@ -20,6 +24,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 /// The devices that are alike on every host.
 const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+
+/// The flags that a mapping may have in `smaps`. It would lose any other, such as a seal.
+const MAPPING_FLAGS: &str =
+    "rd wr ex sh mr mw me ms gd pf dw lo lf io sr rr dc de ac nr ht ar wf dd sd mm hg nh mg um uw ui gu dp";
+
+/// The free descriptors that CRIU and the pager need in each process.
+const SPARE_DESCRIPTORS: u64 = 16;
 
 /// How `/proc` ends the path of a file that has no name any more.
 const DELETED: &str = " (deleted)";
@@ -41,10 +52,6 @@ pub fn patiently<T>(survey: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T>
     })
 }
 
-fn boot() -> io::Result<String> {
-    fs::read_to_string("/proc/sys/kernel/random/boot_id")
-}
-
 fn this_host() -> io::Result<Host> {
     // The other cores would take milliseconds to describe.
     let mut lines = io::BufReader::new(fs::File::open("/proc/cpuinfo")?).lines().map_while(Result::ok);
@@ -52,7 +59,11 @@ fn this_host() -> io::Result<Host> {
     Ok(Host {
         kernel: fatewire_sys::kernel::release(),
         features: flags.split_once(':').unwrap_or_default().1.split_whitespace().map(Into::into).collect(),
-        release: format!("{} with protocol {}", env!("CARGO_PKG_VERSION"), fatewire_wire::PROTOCOL_VERSION),
+        release: format!(
+            "{} with protocol {} and saved state {STATE_VERSION}",
+            env!("CARGO_PKG_VERSION"),
+            fatewire_wire::PROTOCOL_VERSION
+        ),
         boot: boot()?,
         network: fs::metadata("/proc/self/ns/net")?.ino(),
     })
@@ -67,9 +78,9 @@ fn hash(path: &Path) -> io::Result<[u8; 32]> {
     Ok(hash.finish().as_ref().try_into().expect("that is its length"))
 }
 
-/// Where a host keeps the survey that another has been asked to compare.
+/// Where a host keeps the survey that another has been asked to compare, after its [`STATE_VERSION`]. Version 1 looks elsewhere.
 fn record(notes: &Path) -> PathBuf {
-    OsString::from_iter([notes.as_os_str(), " surveyed".as_ref()]).into()
+    OsString::from_iter([notes.as_os_str(), " tried".as_ref()]).into()
 }
 
 /// How the name of each file of notes begins.
@@ -92,10 +103,13 @@ pub fn devices(volumes: &[PathBuf]) -> anyhow::Result<Vec<u32>> {
 }
 
 /// Surveys the process `first` and its descendants for a trial, or says why they cannot move. What lies on `volumes` goes along.
-pub fn take(first: Tid, volumes: &[PathBuf], notes: &Path) -> anyhow::Result<Survey> {
+pub fn take(first: Tid, volumes: &[PathBuf], notes: &Path, clocks: Vec<Reading>) -> anyhow::Result<Survey> {
     // The first walk reads no file, so that a lasting refusal is cheap.
     let survey = patiently(|| walk(first, volumes, Some(&Survey::default())).and_then(|_| walk(first, volumes, None)))?;
-    fs::write(record(notes), postcard::to_stdvec(&survey)?).context("cannot record its survey")?;
+    let survey = Survey { clocks, ..survey };
+    // A pager of version 1 must find no survey.
+    let _ = fs::remove_file(OsString::from_iter([notes.as_os_str(), " surveyed".as_ref()]));
+    fs::write(record(notes), postcard::to_stdvec(&(STATE_VERSION, &survey))?).context("cannot record its survey")?;
     Ok(survey)
 }
 
@@ -104,14 +118,21 @@ pub fn retake(first: Tid, volumes: &[PathBuf], notes: &Path, is_on_this_host: bo
     fn new<'a, T: PartialEq>(now: &'a [T], tried: &[T]) -> Option<&'a T> {
         now.iter().find(|it| !tried.contains(it))
     }
-    let tried: Survey = postcard::from_bytes(&fs::read(record(notes)).context("it has had no survey")?)?;
-    let now = walk(first, volumes, Some(&tried))?;
+    let record = fs::read(record(notes)).context("it has had no survey")?;
+    let (version, rest): (u32, _) = postcard::take_from_bytes(&record)?;
+    ensure!(version == STATE_VERSION, "an earlier release has started it, whose saved state this one cannot read");
+    let tried: Survey = postcard::from_bytes(rest)?;
+    let now = Survey { clocks: tried.clocks.clone(), ..walk(first, volumes, Some(&tried))? };
     if !is_on_this_host {
+        now.tie.iter().try_for_each(|what| bail!("it has {what}"))?;
         if let Some(path) = new(&now.files, &tried.files).map(|it| &it.path).or(new(&now.folders, &tried.folders)) {
             bail!("it has just opened or changed {path:?}, which the other host may lack");
         }
         let has_new_address = now.addresses.iter().zip(&tried.addresses).any(|(now, tried)| new(now, tried).is_some());
-        ensure!(!has_new_address && new(&now.names, &tried.names).is_none(), "it has just bound a socket");
+        ensure!(
+            !has_new_address && new(&now.names, &tried.names).is_none() && new(&now.paths, &tried.paths).is_none(),
+            "it has just bound a socket"
+        );
     }
     Ok(now)
 }
@@ -187,6 +208,17 @@ impl Taker<'_> {
             return Ok(());
         }
         self.add(&links.join("cwd"), false)?;
+        if self.earlier.is_none() {
+            let kib = inspect::number(&proc::read(id, "smaps_rollup")?, "Pss_Anon:", 10)?;
+            self.survey.local_bytes += kib << 10;
+        }
+        for (map, flags) in proc::mapping_flags(id)? {
+            let unknown = flags.split_whitespace().find(|flag| !MAPPING_FLAGS.split(' ').any(|it| it == *flag));
+            unknown.iter().try_for_each(|flag| match *flag {
+                "sl" => bail!("it has sealed its mapping at {:#x}", map.start),
+                _ => bail!("its mapping at {:#x} has the flag {flag:?}", map.start),
+            })?;
+        }
         for map in process.maps()? {
             match &map.pathname {
                 MMapPath::Vsys(_) => bail!("it has System V shared memory"),
@@ -198,8 +230,11 @@ impl Taker<'_> {
                 _ => {}
             }
         }
-        for descriptor in process.fd()? {
+        let limit = proc::limits(id, ["Max open files"])[0].context("it shows no limits")?[0];
+        for (count, descriptor) in (1..).zip(process.fd()?) {
             let descriptor = descriptor?;
+            let has_room = count + SPARE_DESCRIPTORS <= limit && u64::from(descriptor.fd.cast_unsigned()) < limit;
+            ensure!(has_room, "it is at its limit of {limit} open files");
             match descriptor.target {
                 FDTarget::Path(path) => {
                     self.add(&links.join(format!("fd/{}", descriptor.fd)), false)?;
@@ -212,12 +247,14 @@ impl Taker<'_> {
                         "it holds a lock on {path:?}, which is not on a `--volume`"
                     );
                 }
-                FDTarget::Socket(inode) if seen.sockets.insert(inode) => self.add_socket(id, descriptor.fd),
+                FDTarget::Socket(inode) if seen.sockets.insert(inode) => self.add_socket(id, descriptor.fd)?,
+                FDTarget::Socket(_) | FDTarget::Pipe(_) | FDTarget::MemFD(_) => {}
+                FDTarget::AnonInode(kind) if KNOWN_KINDS.contains(&&*kind) => {}
                 FDTarget::AnonInode(kind) if kind == "[io_uring]" => bail!("it has an io_uring"),
                 FDTarget::AnonInode(kind) if kind.contains("notify") => {
                     bail!("it watches files with inotify or fanotify")
                 }
-                _ => {}
+                other => bail!("it has a descriptor of a kind that cannot move, {other:?}"),
             }
         }
         Ok(())
@@ -228,16 +265,30 @@ impl Taker<'_> {
     }
 
     /// Adds a socket, unless it has been closed meanwhile.
-    fn add_socket(&mut self, id: Tid, descriptor: i32) {
-        match sockets::inspect(id, descriptor).map(|(_, it)| it) {
-            Ok(Use::Listener(address)) => self.survey.addresses[0].push(address),
-            Ok(Use::Datagrams(address)) => self.survey.addresses[1].push(address),
-            Ok(Use::Name(kind, name)) => self.survey.names.push((kind.as_raw(), name)),
-            Ok(Use::Path(path)) if path.is_absolute() && !self.is_on_volume(&path) => {
-                self.survey.folders.extend(path.parent().map(Into::into));
-            }
-            _ => {}
+    fn add_socket(&mut self, id: Tid, descriptor: i32) -> io::Result<()> {
+        let Some(socket) =
+            inspect::copy(id, descriptor).ok().filter(|it| rustix::net::sockopt::socket_type(it).is_ok())
+        else {
+            return Ok(());
+        };
+        match Socket::of(&socket)? {
+            Some(Socket::Endpoint(endpoint)) => match (endpoint.name, endpoint.file) {
+                (Some(Address::Ip(address)), _) => {
+                    self.survey.addresses[usize::from(endpoint.kind == SocketType::DGRAM.as_raw())].push(address);
+                }
+                (Some(Address::Abstract(name)), _) => self.survey.names.push((endpoint.kind, name)),
+                (Some(Address::Path(path)), Some((_, file)))
+                    if !sockets::paths(&socket).take(1).any(|it| self.is_on_volume(&it)) =>
+                {
+                    self.survey.folders.extend(Path::new(&path).parent().map(Into::into));
+                    self.survey.paths.push((path, file));
+                }
+                _ => {}
+            },
+            Some(Socket::Unique(what)) => self.survey.tie = Some(what),
+            Some(Socket::Connection { .. }) | None => {}
         }
+        Ok(())
     }
 
     /// Adds what a link in `/proc` leads to, unless that has gone meanwhile. A file that `is_written_in_place`, through a mapping,
@@ -313,12 +364,15 @@ pub fn compare(survey: &Survey, notes: &Path) -> anyhow::Result<bool> {
         bail!("the cores differ in features such as {feature}");
     }
     compare_files(survey, notes)?;
-    // CRIU would restore a listener on an address that is not here.
     let [tcp, udp] = addresses;
     let tries = tcp.iter().map(|it| (it, TcpListener::bind(it).map(drop)));
     let mut tries = tries.chain(udp.iter().map(|it| (it, UdpSocket::bind(it).map(drop))));
     let shares_network = (&own.boot, own.network) == (&host.boot, host.network);
     if !shares_network {
+        survey.tie.iter().try_for_each(|what| bail!("it has {what}, which can move only within its host"))?;
+        for (path, file) in &survey.paths {
+            sockets::check_path(path.as_ref(), (own.boot == host.boot).then_some(*file))?;
+        }
         tries.try_for_each(|(address, bound)| bound.with_context(|| format!("it could not listen on {address}")))?;
         for (kind, name) in names {
             let socket = rustix::net::socket(AddressFamily::UNIX, SocketType::from_raw(*kind), None)?;

@@ -4,6 +4,7 @@
 pub mod account;
 pub mod bells;
 pub mod bpf;
+pub mod carry;
 pub mod cgroup;
 pub mod child;
 pub mod clients;

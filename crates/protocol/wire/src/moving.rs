@@ -44,6 +44,23 @@ pub struct Survey {
     pub names: Vec<(u32, Vec<u8>)>,
     /// The loop device of each of its volumes. Programs tell files apart by their devices, so the heir must have the same.
     pub devices: Vec<u32>,
+    /// The paths of its Unix sockets, each with the device and the inode of its file.
+    pub paths: Vec<(OsString, (u64, u64))>,
+    /// Its anonymous memory that is local, all of which must go into its region.
+    pub local_bytes: u64,
+    /// Something of it that can go on only within its host's network.
+    pub tie: Option<String>,
+    /// What the clocks of its host, and of those that it may go to, showed at one instant.
+    pub clocks: Vec<Reading>,
+}
+
+/// What a host's clocks show.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    /// It is the same for two processes only if their clocks are.
+    pub origin: String,
+    /// The monotonic clock and the boot clock, in nanoseconds.
+    pub nanos: [i64; 2],
 }
 
 /// What must be alike on two hosts, and what tells them apart.

@@ -60,7 +60,10 @@ pub enum Question {
     /// The operator asks whether this attempt could start on this host. Answered by `Prepared` or `Refused`.
     TryStart(Box<Trial>),
     /// The operator asks what a movable service would need of another host. Answered by `Survey`, or by `Refused` if it cannot move.
-    Survey(ServiceId),
+    /// It comes with the survey's [`clocks`](crate::moving::Survey::clocks).
+    Survey(ServiceId, Vec<crate::moving::Reading>),
+    /// The operator asks what the host's clocks show. Answered by `Clocks`.
+    Clocks,
     /// Asks for how long an heir's program was paused. Answered by `Pause`, or by `Preparing` until the program runs.
     Pause(ServiceId),
     /// The operator asks whether the processor's rows have this tenant's revocation, or a later one. Answered by `Same`.
@@ -142,6 +145,8 @@ pub enum Answer {
     Pool(crate::pool::Totals),
     /// What the service needs.
     Survey(Box<crate::moving::Survey>),
+    /// What the host's clocks show.
+    Clocks(crate::moving::Reading),
     /// The pause, or `None` unless the service's attempt here has continued a program.
     Pause(Option<Duration>),
     /// The usage of each task with its samples, oldest first, and the host's pool.

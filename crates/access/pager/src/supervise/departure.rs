@@ -10,10 +10,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use fatewire_checkpoint::{Connections, Locker, free_pid, own_mounts, survey};
+use fatewire_checkpoint::clocks::{self, Clocks};
+use fatewire_checkpoint::{Descriptors, free_pid, own_mounts, survey};
 use fatewire_paging::{Draft, Failure, Pinned, RemotePages};
 use fatewire_sys::child::without_signals;
 use fatewire_sys::thread::Tid;
@@ -29,6 +30,11 @@ use crate::trace::{SavedProcess, Snapshots};
 const HOLD_WAIT: Duration = Duration::from_secs(2);
 /// How often a move begins again because the pause has met something that the program may have for just a moment.
 const RETRIES: u32 = 8;
+/// The most paged memory that may go into CRIU's image, in all and besides for each process. It is copied in the pause.
+const UNSAVED_BYTES_MAX: u64 = 8 << 20;
+const UNSAVED_BYTES_PER_PROCESS: u64 = 256 << 10;
+/// The pause and the faults that follow it take about a hundred round trips to the memory blades.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(40);
 const CHECK_WAIT: Duration = Duration::from_millis(500);
 const SERVING_POLL: Duration = Duration::from_millis(5);
 
@@ -50,7 +56,7 @@ enum Step {
     Checking(Instant),
     Surveying(JoinHandle<anyhow::Result<()>>),
     Emptying(Emptying),
-    Drafting(JoinHandle<Result<Drafts, Failure>>),
+    Drafting(JoinHandle<anyhow::Result<Drafts>>),
     /// It has the time by which the threads must be held.
     Holding(Groundwork, Instant),
     Squeezing(Groundwork, Emptying),
@@ -64,11 +70,21 @@ type Drafts = BTreeMap<i32, Draft>;
 /// What was done before the pause, and when that began.
 struct Groundwork {
     drafts: Drafts,
-    paused: SystemTime,
+    paused: i64,
 }
 
 fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<JoinHandle<T>> {
     without_signals(|| std::thread::Builder::new().name("move".into()).spawn(work))
+}
+
+fn check_round_trip(pager: &fatewire_paging::Pager) -> anyhow::Result<()> {
+    let time = pager.round_trip(ROUND_TRIP_MAX).context("it cannot write to its region")?;
+    ensure!(
+        time <= ROUND_TRIP_MAX,
+        "the rack takes {} ms for a write, which would make its pause too long",
+        time.as_millis()
+    );
+    Ok(())
 }
 
 impl Supervisor<'_> {
@@ -140,9 +156,10 @@ impl Supervisor<'_> {
             }
             Some(Step::Checking(_)) => {
                 let (volumes, notes) = (movable.volumes.clone(), movable.notes.clone());
-                let stays = Locker::find(&movable.next_locker).is_some();
+                let stays = movable.lockers.is_heir_here();
                 let survey = move || survey::retake(first, &volumes, &notes, stays).map(drop);
-                Step::Surveying(spawn(|| survey::patiently(survey))?)
+                let pager = self.tree.pager();
+                Step::Surveying(spawn(move || survey::patiently(survey).and_then(|()| check_round_trip(&pager)))?)
             }
             Some(Step::Surveying(worker)) if worker.is_finished() => {
                 worker.join().expect("a panic ends the process")?;
@@ -154,19 +171,25 @@ impl Supervisor<'_> {
                 bail!("its tenant's quota or the memory blades have no room for its local memory")
             }
             Some(Step::Emptying(emptying)) => {
-                match emptying.go_on(&self.tree.pager(), self.tree.tracer.local_bytes()) {
+                match emptying.go_on(&self.tree.pager(), self.tree.tracer.unsaved_bytes()) {
                     Some(emptying) => Step::Emptying(emptying),
                     None => {
                         let spaces = self.tree.tracer.paged_processes().map(|(id, it)| (id.0, it.rough_snapshot()));
                         let (spaces, pager) = (Vec::from_iter(spaces), self.tree.pager());
-                        let draft = move || spaces.into_iter().map(|(id, it)| Ok((id, it.draft(&pager)?))).collect();
+                        let draft = move || {
+                            check_round_trip(&pager)?;
+                            spaces
+                                .into_iter()
+                                .map(|(id, it)| Ok((id, it.draft(&pager).context("cannot store its tables")?)))
+                                .collect()
+                        };
                         Step::Drafting(spawn(draft)?)
                     }
                 }
             }
             Some(Step::Drafting(worker)) if worker.is_finished() => {
-                let drafts = worker.join().expect("a panic ends the process").context("cannot store its tables")?;
-                Step::Holding(Groundwork { drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
+                let drafts = worker.join().expect("a panic ends the process")?;
+                Step::Holding(Groundwork { drafts, paused: clocks::now()[0] }, now + HOLD_WAIT)
             }
             Some(Step::Holding(groundwork, due)) if self.tree.tracer.awaits_continue() => {
                 ensure!(now < due, "a SIGCONT is pending for it");
@@ -177,9 +200,16 @@ impl Supervisor<'_> {
                 Step::Squeezing(groundwork, Emptying::begin(&self.tree.pager(), &WHILE_HELD))
             }
             Some(Step::Squeezing(groundwork, emptying)) => {
-                match emptying.go_on(&self.tree.pager(), self.tree.tracer.local_bytes()) {
+                match emptying.go_on(&self.tree.pager(), self.tree.tracer.unsaved_bytes()) {
                     Some(emptying) => Step::Squeezing(groundwork, emptying),
                     None => {
+                        let (left, count) =
+                            (self.tree.tracer.unsaved_bytes(), self.tree.tracer.paged_processes().count());
+                        ensure!(
+                            left <= UNSAVED_BYTES_MAX + count as u64 * UNSAVED_BYTES_PER_PROCESS,
+                            "{} MiB of its memory could not be written out in time, which would make its pause too long",
+                            left >> 20
+                        );
                         self.tree.pager().empty_to(None);
                         Step::Settling(groundwork, now + HOLD_WAIT)
                     }
@@ -207,11 +237,13 @@ impl Supervisor<'_> {
     ) -> anyhow::Result<()> {
         self.tree.freeze();
         let mut processes = self.tree.tracer.park().map_err(|error| self.give_up(error))?;
-        match self.save(movable, &mut processes, &groundwork, &snapshots) {
+        let mut files = Descriptors::default();
+        match self.save(movable, (&mut processes, &mut files), &groundwork, &snapshots) {
             Ok((bequest, stored)) => {
                 // The program's end frees its other slots, and those may be discarded before the rack has fenced this task.
                 std::mem::forget((groundwork, snapshots, stored));
                 self.tree.tracer.keep_mutexes(&processes).map_err(|error| self.give_up(error))?;
+                files.abandon();
                 self.task.moved(serial, Ok(bequest));
                 self.tree.before_failure(|| {});
                 self.tree.pager().shut_down();
@@ -224,7 +256,7 @@ impl Supervisor<'_> {
                 Err(why)
             }
             Err(why) => {
-                self.tree.tracer.unpark(&processes).map_err(|error| self.give_up(error))?;
+                self.tree.tracer.unpark(&processes, &files).map_err(|error| self.give_up(error))?;
                 Err(why)
             }
         }
@@ -242,22 +274,24 @@ impl Supervisor<'_> {
     fn save(
         &mut self,
         movable: &Movable,
-        processes: &mut Vec<SavedProcess>,
+        (processes, files): (&mut Vec<SavedProcess>, &mut Descriptors),
         Groundwork { drafts, paused }: &Groundwork,
         snapshots: &Snapshots,
     ) -> anyhow::Result<(Bequest, Pinned)> {
         let (first, pager) = (Tid(self.tree.pid()), self.tree.pager());
         let spaces = Vec::from_iter(self.tree.tracer.paged_processes().map(|(_, it)| it));
-        let locker = Locker::find(&movable.next_locker);
+        let is_confined = self.tree.tracer.is_confined(processes).map_err(|error| self.give_up(error))?;
+        ensure!(!is_confined, "it has confined itself with Landlock, or has given up root or its capabilities");
+        let (stays, ids) = (movable.lockers.is_heir_here(), Vec::from_iter(processes.iter().map(|it| Tid(it.id))));
         let prepare = || {
             spaces.iter().try_for_each(|it| it.unmark_remote())?;
             // CRIU's own descriptors and mappings must not be in the survey.
-            let survey = survey::retake(first, &movable.volumes, &movable.notes, locker.is_some()).map_err(Untimely)?;
-            let folders = survey::identify_folders(&survey);
-            let connections = locker.as_ref().map(|_| Connections::find(processes.iter().map(|it| Tid(it.id))));
-            anyhow::Ok((survey, folders, connections.transpose()?.unwrap_or_default()))
+            let survey = survey::retake(first, &movable.volumes, &movable.notes, stays).map_err(Untimely)?;
+            *files = Descriptors::find(&ids, &movable.volumes, stays).map_err(Untimely)?;
+            anyhow::Ok((survey::identify_folders(&survey), survey))
         };
-        let (survey, folders, connections) = beside(prepare, || self.wait_parked())??;
+        let (folders, survey) = beside(prepare, || self.wait_parked())??;
+        self.tree.tracer.let_go(processes, files).map_err(|error| self.give_up(error))?;
         let mut run = movable.criu.dump(first)?;
         let list = |process: &SavedProcess| {
             let snapshot = snapshots.iter().find(|(id, _)| id.0 == process.id);
@@ -282,7 +316,7 @@ impl Supervisor<'_> {
             "a signal has stopped it"
         );
         ensure!(!self.tree.tracer.awaits_continue(), "a SIGCONT is pending for it");
-        let (lists, paused) = (lists??, *paused);
+        let (lists, clocks) = (lists??, Clocks::of(first, *paused, survey.clocks.clone())?);
         // Children that have yet to be reaped keep their ids too.
         let children = processes.iter().flat_map(|it| fatewire_sys::proc::children(Tid(it.id), true));
         let ids = processes.iter().flat_map(SavedProcess::thread_ids).chain(children);
@@ -290,22 +324,28 @@ impl Supervisor<'_> {
         let free_pid = free_pid(ids.map(i32::cast_unsigned));
         let store = |pager: Arc<fatewire_paging::Pager>| {
             let will = Will {
+                images: run.images()?,
                 first: first.0,
                 lists,
-                holds: connections.holds.clone(),
-                images: run.images()?,
+                table: std::mem::take(&mut files.table),
                 processes: std::mem::take(processes),
                 survey,
                 folders,
-                paused,
+                clocks,
             };
             let state = postcard::to_stdvec(&will);
-            *processes = will.processes;
+            (*processes, files.table) = (will.processes, will.table);
             pager.bequeath(state?).context("cannot store its state")
         };
         let (bequest, pinned) = beside(|| store(pager), || self.wait_parked())??;
         self.check_running()?;
-        locker.inspect(|it| it.fill(&connections));
+        if self.tree.tracer.has_late_signal(processes).map_err(|error| self.give_up(error))? {
+            bail!(Untimely(anyhow!("signals keep coming for it")));
+        }
+        files.check_quiet().map_err(Untimely)?;
+        if stays {
+            movable.lockers.fill(&files.living()).context("cannot keep its sockets")?;
+        }
         Ok((Bequest { free_pid, ..bequest }, pinned))
     }
 

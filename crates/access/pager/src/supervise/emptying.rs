@@ -23,6 +23,8 @@ pub struct Aim {
     stalemate: Duration,
     /// The most that it waits beyond that, for the rack or because much is left. What stays local is copied twice, beyond the cap.
     patience: Duration,
+    /// It ends after this long in any case.
+    most: Duration,
 }
 
 pub const WHILE_SERVING: Aim = Aim {
@@ -30,12 +32,14 @@ pub const WHILE_SERVING: Aim = Aim {
     least: Duration::from_millis(300),
     stalemate: Duration::from_millis(100),
     patience: Duration::from_secs(30),
+    most: Duration::MAX,
 };
 pub const WHILE_HELD: Aim = Aim {
     bytes: 256 << 10,
     least: Duration::from_millis(20),
     stalemate: Duration::from_millis(10),
-    patience: Duration::ZERO,
+    patience: Duration::from_secs(1),
+    most: Duration::from_millis(2500),
 };
 
 pub struct Emptying {
@@ -60,6 +64,7 @@ impl Emptying {
         let later = (began + aim.least).max(now + aim.stalemate + at_stake.min(aim.patience));
         match local_bytes {
             bytes if bytes <= aim.bytes + PROGRESS_BYTES => None,
+            _ if now - began > aim.most => None,
             bytes if bytes + PROGRESS_BYTES <= least => Some(Self { least: bytes, due: later, ..self }),
             _ if now < began + aim.patience && pager.has_late_writes() => Some(Self { due: later, ..self }),
             _ if now < due => Some(self),

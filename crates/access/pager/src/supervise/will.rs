@@ -1,22 +1,23 @@
 //! What the source of a [move](fatewire_wire::moving) stores for its heir, and how the heir turns that into parked processes.
 
-use std::collections::BTreeMap;
-use std::os::fd::OwnedFd;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use fatewire_checkpoint::{Connections, Criu, Hold, Images, Locker, Nest, survey};
+use fatewire_checkpoint::clocks::Clocks;
+use fatewire_checkpoint::locker::{Lockers, Parcels};
+use fatewire_checkpoint::{Criu, Images, Nest, Table, survey};
 use fatewire_client::{Event, Events, Task};
 use fatewire_paging::remote::Remote;
 use fatewire_paging::{Inheritance, RemotePages};
 use fatewire_sys::child::without_signals;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::moving::{Bequest, Survey};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use crate::Beginning;
-use crate::trace::SavedProcess;
+use crate::trace::{Belongings, SavedProcess};
 
 /// How often a pager whose program is parked looks whether a step has ended.
 pub const POLL: Duration = Duration::from_micros(250);
@@ -29,30 +30,29 @@ pub struct Movable {
     pub criu: Criu,
     /// See [`survey::compare`].
     pub notes: PathBuf,
-    /// It may have the connections of the last attempt.
-    pub own_locker: Option<Locker>,
-    /// Where the next attempt's locker would be.
-    pub next_locker: PathBuf,
+    /// They may have the sockets of the last attempt.
+    pub parcels: Parcels,
+    /// Where its sockets can wait for the next attempt.
+    pub lockers: Lockers,
     /// The [`own_mounts`](fatewire_checkpoint::own_mounts) with which the program has begun.
     pub mounts: std::sync::OnceLock<std::collections::BTreeSet<String>>,
     /// The folders of the service's own volumes.
     pub volumes: Vec<PathBuf>,
 }
 
-/// All of a program's state but the contents of its remote pages.
+/// All of a program's state but the contents of its remote pages. See [`STATE_VERSION`](fatewire_checkpoint::STATE_VERSION).
 #[derive(Serialize, Deserialize)]
 pub struct Will {
     pub first: i32,
     pub processes: Vec<SavedProcess>,
     /// The remote pages of each of them.
     pub lists: Vec<RemotePages>,
-    pub holds: Vec<Hold>,
+    pub table: Table,
     pub images: Images,
     pub survey: Survey,
     /// See [`survey::identify_folders`].
     pub folders: Vec<Option<(u64, u64)>>,
-    /// When the program's threads began to be held.
-    pub paused: SystemTime,
+    pub clocks: Clocks,
 }
 
 /// Does `work` on another thread, and calls `wait` until that has ended.
@@ -73,9 +73,8 @@ pub fn restore(
     remote: &dyn Remote,
     bequest: &Bequest,
     movable: Option<&Movable>,
-    sockets: BTreeMap<u64, OwnedFd>,
-) -> anyhow::Result<(Beginning<'static>, SystemTime)> {
-    let Movable { criu, notes, volumes, .. } = movable.context("it does not run as root on this host")?;
+) -> anyhow::Result<(Beginning<'static>, Instant)> {
+    let Movable { criu, notes, volumes, parcels, .. } = movable.context("it does not run as root on this host")?;
     let mut events: Events = task.events()?;
     let mut wait = || match events.next(Some(POLL)) {
         Some(Event::Held(number)) => task.frozen(number),
@@ -85,11 +84,12 @@ pub fn restore(
         None => std::thread::yield_now(),
     };
     let mut inheritance = beside(|| Inheritance::read(remote, bequest), &mut wait)??;
-    let Will { first, mut processes, lists, holds, images, survey, folders, paused } =
+    let Will { first, mut processes, lists, table, images, survey, folders, clocks } =
         postcard::from_bytes(&std::mem::take(&mut inheritance.state))?;
     let is_same_host = beside(|| survey::compare(&survey, notes), &mut wait)??;
     anyhow::ensure!(survey::devices(volumes)? == survey.devices, "its volumes have other devices here");
-    let mut run = criu.restore(images)?;
+    let skew = clocks.skew()?;
+    let mut run = criu.restore(images, clocks.offsets(skew)?)?;
     let (tables, region) = beside(|| inheritance.read_tables(remote, &lists), &mut wait)??;
     processes.iter_mut().zip(tables).for_each(|(process, table)| process.remote = table);
     while !run.has_ended() {
@@ -99,5 +99,9 @@ pub fn restore(
     beside(|| survey::compare_files(&survey, notes), &mut wait)??;
     let are_same = !is_same_host || beside(|| survey::identify_folders(&survey), &mut wait)? == folders;
     anyhow::ensure!(are_same, "one of its folders has been replaced");
-    Ok((Beginning::Restored(Tid(first), processes, region, Connections { sockets, holds }), paused))
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    let belongings = Belongings { table, sockets: parcels.empty(), skew };
+    let paused = Instant::now().checked_sub(clocks.pause(skew)).unwrap_or_else(Instant::now);
+    Ok((Beginning::Restored(Tid(first), processes, region, belongings), paused))
 }

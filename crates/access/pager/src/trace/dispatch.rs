@@ -104,6 +104,7 @@ impl Tracer {
         let is_throttled = self.starvation.is_throttled(&self.census, id);
         let is_from_helper =
             stop == Stop::Signal(libc::SIGCHLD) && self.helpers.is_signal_from_helper(&self.census, id);
+        let is_held = stop == Stop::Paused && self.is_held(id);
         let is_lost_launcher = is_lost_launcher(&self.census, id);
         let orphan_wait = if self.census.threads.len() <= 1 { ORPHAN_WAIT / 100 } else { ORPHAN_WAIT };
         let thread = self
@@ -127,7 +128,7 @@ impl Tracer {
             (Phase::Unclaimed(_), _) if is_lost_launcher => Ok(id.signal_process(libc::SIGKILL)?),
             (Phase::Unclaimed(_), _) => Err(Unhandled::Wait),
             _ if waits_for_dump => Err(Unhandled::Wait),
-            (Phase::Running, Stop::Paused) if is_throttled || self.moving.is_holding() => Err(Unhandled::Wait),
+            (Phase::Running, Stop::Paused) if is_throttled || is_held => Err(Unhandled::Wait),
             (Phase::Finishing(_), _) if is_from_helper => self.follow_rest(id, Stop::Paused),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (&Phase::Evictor(place), Stop::Spawned) => self.add_evictor_thread(id, place),

@@ -11,6 +11,7 @@ mod storage;
 mod tables;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
 use ring::digest::{SHA256, digest};
@@ -29,6 +30,8 @@ use crate::{Failure, PAGE_BYTES, home};
 /// The most threads that share a step of a move, and the fewest chunks that are worth one.
 const THREADS_MAX: usize = 8;
 const CHUNKS_PER_THREAD_MIN: usize = 256;
+
+const PROBES_MAX: usize = 8;
 
 /// The start of the index. A [`Pointer`] to each page of the state follows.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -66,13 +69,28 @@ impl Pager {
     /// Evicts whatever is local beyond this many bytes, until it is called with `None` or the rack has no room for that. The cap
     /// stays, so no fault waits.
     pub fn empty_to(self: &Arc<Self>, bytes: Option<u64>) {
-        self.ledger.budget.set_aim(bytes.map(|it| (it / PAGE).cast_signed()));
+        // A move saves a shared page once for each process, but the budget counts it once.
+        self.ledger.budget.set_aim(bytes.map(|it| (it / PAGE).cast_signed() - self.ledger.budget.shared()));
         self.make_room();
     }
 
     /// Whether the answers to some of its writes are overdue, which slows eviction or stops it.
     pub fn has_late_writes(&self) -> bool {
         crate::threads::lock(&self.late_writers).count > 0
+    }
+
+    /// How long the quickest of a few writes takes. It stops at one that takes no longer than `enough`, and blocks.
+    pub fn round_trip(&self, enough: Duration) -> Result<Duration, Failure> {
+        let (mut writer, mut least) = (Writer::new(self, PROBES_MAX)?, Duration::MAX);
+        for _ in 0..PROBES_MAX {
+            let began = Instant::now();
+            writer.store(&[1; PAGE_BYTES])?;
+            least = least.min(began.elapsed());
+            if least <= enough {
+                break;
+            }
+        }
+        Ok(least)
     }
 
     /// Stores `state` in the region, and blocks until the blades have it.

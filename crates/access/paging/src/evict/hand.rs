@@ -39,7 +39,8 @@ pub fn pass(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -
 pub fn sweep(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -> (u64, u64) {
     let (end, before) = ((page / CHUNK_PAGES + 1) * CHUNK_PAGES, victims.len());
     victims.extend(table.pages_in(page..end, &[State::Resident]).filter(|it| !table.is_kept(*it)).take(most - before));
-    (victims.get(most - 1).map_or(end, |last| last + 1), (victims.len() - before) as u64)
+    // A space whose only local pages must stay would otherwise keep the turn.
+    (victims.get(most - 1).map_or(end, |last| last + 1), (victims.len() - before).max(1) as u64)
 }
 
 /// The pages in `run` that a sequential scan brought in and that are still local.

@@ -9,7 +9,7 @@ use crate::task::Task;
 use fatewire_wire::checks::{Checks, Serial};
 use fatewire_wire::command::{NewTask, TaskEnd, TaskKind};
 use fatewire_wire::control_page::Gauge;
-use fatewire_wire::moving::Bequest;
+use fatewire_wire::moving::{Bequest, Reading};
 use fatewire_wire::processor::Answer;
 use fatewire_wire::service::AttemptNews;
 use fatewire_wire::{Identity, LinkId, ServiceId, TaskId};
@@ -80,14 +80,14 @@ impl Services {
 
 impl<H: Host> Processor<H> {
     /// Returns the answer to the operator's question, unless a job will give it.
-    pub(crate) fn survey(&mut self, link: LinkId, id: ServiceId) -> Option<Answer> {
+    pub(crate) fn survey(&mut self, link: LinkId, id: ServiceId, clocks: Vec<Reading>) -> Option<Answer> {
         let running = self.services.attempts.get(&id).and_then(|it| Some((it, it.serving(&self.tasks)?)));
         let pid =
             |task: &Task| u32::try_from(task.control_page.gauge(Gauge::Pid).load(SeqCst)).ok().filter(|pid| *pid != 0);
         let Some((attempt, pid)) = running.and_then(|(attempt, task)| Some((attempt, pid(task)?))) else {
             return Some(Answer::Refused("it is not running".into()));
         };
-        self.blocking_jobs.push(BlockingJob::Survey(link, attempt.row.clone(), pid));
+        self.blocking_jobs.push(BlockingJob::Survey(link, attempt.row.clone(), pid, clocks));
         None
     }
 

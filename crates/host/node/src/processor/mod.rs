@@ -5,7 +5,6 @@
 
 mod clients;
 mod handover;
-mod lockers;
 mod logs;
 mod orphans;
 mod pool;

@@ -3,6 +3,7 @@
 
 use super::handover::{Bequest, Number, Pass};
 use super::logs::Logs;
+use fatewire_checkpoint::locker::Lockers;
 use fatewire_config::{CREDENTIALS_VARIABLE, Config, Part};
 use fatewire_net::{Authority, Keyring, Mailbox};
 use fatewire_processor::{BlockingJob, HostEvent};
@@ -59,7 +60,6 @@ pub(super) struct ServiceRunner {
     /// The attempts whose processes have yet to be reaped, by process id. It changes only under a [`Pass`].
     running: Mutex<BTreeMap<i32, Arc<Attempt>>>,
     amendments: Mutex<Amendments>,
-    lockers: super::lockers::Lockers,
 }
 
 /// The socket on which each attempt of a service from a tenant's file hears of changes to that.
@@ -109,7 +109,6 @@ impl ServiceRunner {
         let (processor, permits, running) = (part.name.clone(), Mutex::default(), Mutex::default());
         let this = Arc::new(Self {
             processor,
-            lockers: <_>::default(),
             rack: part.rack,
             cluster,
             keys,
@@ -183,17 +182,21 @@ impl ServiceRunner {
                 return TRIALS.run(trial.row.tenant.clone(), move || {
                     let outcome = super::trial::try_start(&runner.keyring, &trial, &runner.notes(&trial.row));
                     let outcome = outcome
-                        .and_then(|stays| if stays { runner.lockers.open(runner.locker(&trial.row)) } else { Ok(()) });
+                        .and_then(|stays| if stays { runner.lockers(&trial.row).open_for_heir() } else { Ok(()) });
                     let answer = outcome.map_or_else(|why| Answer::Refused(why.to_string()), |()| Answer::Prepared);
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
             }
-            BlockingJob::Survey(link, row, pid) => {
+            BlockingJob::ReadClocks(link) => {
+                let answer = fatewire_checkpoint::clocks::read()
+                    .map_or_else(|why| Answer::Refused(why.to_string()), Answer::Clocks);
+                return self.mailbox.post(HostEvent::Reply(link, answer));
+            }
+            BlockingJob::Survey(link, row, pid, clocks) => {
                 return TRIALS.run(row.tenant.clone(), move || {
-                    // One that is left from an earlier trial would pass for an heir on this host.
-                    let _ = fs::remove_file(runner.locker(&row));
                     let refuse = |why| Answer::Refused(format!("{why:#}"));
-                    let answer = super::trial::take_survey(&row, pid, &runner.notes(&row))
+                    let answer = super::trial::take_survey(&row, pid, &runner.notes(&row), clocks)
+                        .and_then(|survey| Ok(runner.lockers(&row).open_for_source().map(|()| survey)?))
                         .map_or_else(refuse, |it| Answer::Survey(it.into()));
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
@@ -248,9 +251,9 @@ impl ServiceRunner {
         self.keys.join(format!("{}{} {}", fatewire_checkpoint::survey::NOTES_PREFIX, row.tenant, row.name))
     }
 
-    /// The path of a service's locker, which is the same for all of this host's processor blades.
-    fn locker(&self, row: &ServiceRow) -> PathBuf {
-        fatewire_checkpoint::Locker::path(&self.cluster.join("services"), &row.tenant, &row.name)
+    /// A service's lockers, which are the same for all of this host's processor blades.
+    fn lockers(&self, row: &ServiceRow) -> Lockers {
+        Lockers::of(&self.cluster.join("services"), &row.tenant, &row.name)
     }
 
     /// Sends a running attempt what its file now declares.
@@ -376,11 +379,7 @@ impl ServiceRunner {
         }
         if let Some(first_pid) = row.first_pid.filter(|_| uid == 0) {
             command.arg(format!("--first-pid={first_pid}")).arg("--notes").arg(self.notes(row));
-            if let Some(locker) = self.lockers.claim(&self.locker(row)) {
-                let number = exec::pass_on(&mut command, locker);
-                command.arg(format!("--own-locker={number}"));
-            }
-            command.arg("--next-locker").arg(self.locker(row));
+            command.arg("--lockers").arg(self.lockers(row).0);
             command.arg("--criu").arg(fatewire_checkpoint::Criu::of_this_process().0);
         }
         if let Some(socket) = amendments {

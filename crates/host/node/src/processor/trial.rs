@@ -5,7 +5,7 @@ use fatewire_checkpoint::{Criu, survey};
 use fatewire_net::Keyring;
 use fatewire_sys::account;
 use fatewire_sys::thread::Tid;
-use fatewire_wire::moving::Survey;
+use fatewire_wire::moving::{Reading, Survey};
 use fatewire_wire::processor::Trial;
 use fatewire_wire::service::{Account, ServiceRow, Workload};
 use std::io::{self, Write};
@@ -51,11 +51,11 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
 }
 
 /// What the program of a movable service needs of a host.
-pub(super) fn take_survey(row: &ServiceRow, pid: u32, notes: &Path) -> anyhow::Result<Survey> {
+pub(super) fn take_survey(row: &ServiceRow, pid: u32, notes: &Path, clocks: Vec<Reading>) -> anyhow::Result<Survey> {
     // The task has named the process.
     anyhow::ensure!(accounts_for(row)?.1.uid == 0, "it does not run as root");
     let Workload::Run(_, program) = &row.launch.workload else { anyhow::bail!("it is no program") };
     let volumes = Vec::from_iter(program.volumes.iter().map(|it| it.path.clone().into()));
     Criu::of_this_process().check()?;
-    survey::take(Tid(pid.try_into()?), &volumes, notes)
+    survey::take(Tid(pid.try_into()?), &volumes, notes, clocks)
 }

@@ -3,15 +3,15 @@
 use std::io;
 use std::sync::Arc;
 
-use fatewire_checkpoint::{Connections, PARKING_PLACE};
 use fatewire_paging::abi::{PAGE, area};
 use fatewire_paging::{Failure, pages};
 use fatewire_sys::page_map;
 use fatewire_sys::ptrace::Stop;
 use fatewire_sys::thread::Tid;
 
-use super::injection::{Caller, take_back};
-use super::state::{SavedProcess, SavedThread};
+use super::descriptors;
+use super::injection::Caller;
+use super::state::{Belongings, SavedProcess, SavedThread, take_back};
 use crate::trace::Tracer;
 use crate::trace::attach::share::add_small;
 use crate::trace::attach::state::ForcedAttach;
@@ -22,13 +22,22 @@ const ADDRESSES_END: u64 = (1 << 47) - PAGE;
 
 impl Tracer {
     /// Begins an arrival, which [`Tracer::follow_arrival`] ends. After an error the program must be killed.
-    pub fn arrive(&mut self, processes: Vec<SavedProcess>, connections: &Connections) -> io::Result<()> {
+    pub fn arrive(
+        &mut self,
+        processes: Vec<SavedProcess>,
+        Belongings { table, sockets, skew }: Belongings,
+    ) -> io::Result<()> {
         processes.iter().try_for_each(|it| take_back(&it.threads))?;
-        super::connections::reconnect(connections)?;
-        for SavedProcess { id, stub, threads, remote, .. } in &processes {
+        let files = table.rebuild(sockets, skew).map_err(|why| io::Error::other(format!("{why:#}")))?;
+        processes.iter().try_for_each(|it| descriptors::put_in(&Caller::new(Tid(it.id))?, &files))?;
+        descriptors::watch_again(&files)?;
+        drop(files);
+        for SavedProcess { id, stub, threads, remote, timers, .. } in &processes {
             let (process, caller) = (Tid(*id), Caller::new(Tid(*id))?);
             stub.iter().try_for_each(|stub| caller.unmap(*stub, area::BYTES))?;
-            caller.unmap(PARKING_PLACE, PAGE)?;
+            timers.iter().try_for_each(|it| it.start(&caller, skew[0]))?;
+            threads.iter().try_for_each(|it| it.attributes.apply(Tid(it.id)))?;
+            caller.unmap_parking_place()?;
             // The list is right about a page that is present. CRIU may have fetched it, or the kernel has filled a huge page with zeros.
             let present = page_map::populated(&page_map::open(process)?, 0..ADDRESSES_END)?;
             let strays = Vec::from_iter(present.into_iter().flat_map(|it| remote.among(pages(it))));

@@ -5,16 +5,19 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fatewire_checkpoint::PARKING_PLACE;
+use fatewire_checkpoint::Descriptors;
 use fatewire_checkpoint::survey::has_lost_first_thread;
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::{NotYet, Snapshot, Space};
-use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Stop, Tracee};
 use fatewire_sys::thread::Tid;
+use fatewire_sys::{carry, proc};
 
-use super::injection::{Caller, aim_at_parking_place, take_back};
-use super::state::{SavedProcess, SavedThread};
+use super::attributes::Attributes;
+use super::descriptors::{put_in, take_out};
+use super::injection::{Caller, aim_at_parking_place};
+use super::state::{SavedProcess, SavedThread, take_back};
+use super::timers::Timer;
 use crate::calls::inspect::descriptors;
 use crate::calls::registers::CALL_BYTES;
 use crate::calls::remainder::{INTERRUPTED, RESTART_UNLESS_HANDLED};
@@ -36,21 +39,35 @@ fn has_own_namespace(process: Tid) -> bool {
     })
 }
 
+/// The signals that wait for stopped processes and their threads.
+fn pending_signals(processes: &[SavedProcess]) -> io::Result<Vec<[u32; 32]>> {
+    let queues = processes.iter().flat_map(|it| it.thread_ids().map(|id| (id, false)).chain([(Tid(it.id), true)]));
+    Ok(queues.map(|(id, is_shared)| carry::pending_signals(id, is_shared)).collect::<io::Result<Vec<_>>>()?.concat())
+}
+
 impl Tracer {
     /// Why the program whose first process is `first` cannot move.
     pub fn obstacle_to_moving(&self, first: Tid) -> Option<&'static str> {
         let any = |test: &dyn Fn(&Thread) -> bool| self.census.program_threads().any(|(_, it)| test(it));
         let is_apart = |id| !std::iter::successors(Some(id), |it| proc::parent(*it)).any(|it| it == first);
         let locks = |it: &Thread| it.small.as_ref().is_some_and(|it| it.locks_new_mappings());
+        // One that is ending has left much of itself already.
+        let living = || self.census.processes().filter(|it| !proc::is_dying(*it));
+        let clocks = |id: Tid, kind| std::fs::read_link(format!("/proc/{}/ns/{kind}", id.0)).ok();
+        let has_own_clocks =
+            |id| ["time", "time_for_children"].into_iter().any(|it| clocks(id, it) != clocks(first, "time"));
         let obstacles = [
             (self.pager.objects.is_any(), "it has paged shared memory"),
             (any(&|it| it.confinement.is_any()), "it has a seccomp filter of its own"),
             (any(&Thread::is_unpaged), "one of its processes cannot be paged"),
             (any(&locks) || self.census.images.values().any(|it| it.locks_new_mappings), "it has called `mlockall`"),
-            (self.census.processes().any(proc::has_pins), "some of its pages are pinned"),
-            (self.census.processes().any(is_apart), "one of its processes has outlived its parent"),
+            (living().any(proc::has_pins), "some of its pages are pinned"),
+            (living().any(is_apart), "one of its processes has outlived its parent"),
             (self.census.processes().any(has_lost_first_thread), "the first thread of one of its processes has ended"),
-            (self.census.processes().any(has_own_namespace), "one of its processes has a namespace of its own"),
+            (
+                living().any(|it| has_own_namespace(it) || has_own_clocks(it)),
+                "one of its processes has a namespace of its own",
+            ),
             // The source's end would undo its operations, and so release its locks.
             (fatewire_sys::semaphores::may_be_held().unwrap_or(true), "it may hold a System V semaphore"),
             (self.debugging.session.is_some(), "a debugger has it"),
@@ -74,6 +91,13 @@ impl Tracer {
         pages.sum::<i64>().max(0).cast_unsigned() * PAGE
     }
 
+    /// The most memory that CRIU would have to save of what is paged. It saves a page once for each process that has it.
+    pub fn unsaved_bytes(&self) -> u64 {
+        let resident =
+            self.paged_processes().map(|(id, _)| proc::anonymous_pages(id)).sum::<i64>().cast_unsigned() * PAGE;
+        resident.min(self.local_bytes() * self.paged_processes().count() as u64)
+    }
+
     /// Ends eviction in a held program, and returns its tables.
     pub fn final_snapshots(&mut self) -> Result<Snapshots, NotYet> {
         self.moving.has_lists = true;
@@ -87,27 +111,59 @@ impl Tracer {
         self.paged_processes().map(|(id, space)| Ok((id, space.final_snapshot()?))).collect()
     }
 
-    /// Parks every thread of a held program, and stops tracing it. After an error the program must be killed.
+    /// Parks every thread of a held program. After an error it must be killed.
     pub fn park(&mut self) -> io::Result<Vec<SavedProcess>> {
         let mut processes = Vec::new();
         for process in self.census.processes() {
             let threads = proc::threads(process).into_iter().map(|id| self.save(id)).collect::<io::Result<_>>()?;
             let stub = self.census.space(process).map(|it| it.origin.stub);
-            let descriptors = descriptors(process).collect();
-            processes.push(SavedProcess { id: process.0, stub, threads, descriptors, remote: <_>::default() });
+            let (descriptors, timers) = (descriptors(process).collect(), Vec::new());
+            processes.push(SavedProcess { id: process.0, stub, threads, timers, descriptors, remote: <_>::default() });
+            Caller::new(process)?.map_parking_place()?;
         }
-        for process in &processes {
+        Ok(processes)
+    }
+
+    /// Whether a thread of a parked program has confined itself. After an error the program must be killed.
+    pub fn is_confined(&self, processes: &[SavedProcess]) -> io::Result<bool> {
+        let mut is_confined = false;
+        for process in processes {
+            let first = Caller::new(Tid(process.id))?;
+            for caller in process.thread_ids().map(|id| first.for_thread(id)) {
+                is_confined |= !caller.is_free()?;
+                caller.finish()?;
+            }
+        }
+        Ok(is_confined)
+    }
+
+    /// Takes from a parked program what CRIU is not to see, and stops tracing it. After an error it must be killed.
+    pub fn let_go(&mut self, processes: &mut [SavedProcess], files: &Descriptors) -> io::Result<()> {
+        for process in &mut *processes {
             let caller = Caller::new(Tid(process.id))?;
-            caller.map_parking_place()?;
             if process.stub.is_some() {
                 // CRIU refuses the keep-alive ring. No thread can need it until it is back.
-                let [ring] = proc::starts_of(Tid(process.id), ["anon_inode:[io_uring]"])?;
+                let [ring] = proc::starts_of(caller.id, ["anon_inode:[io_uring]"])?;
                 caller.unmap(ring, PAGE)?;
             }
-            process.thread_ids().try_for_each(aim_at_parking_place)?;
+            process.timers = Timer::stop_all(&caller)?;
+            take_out(&caller, files)?;
+            aim_at_parking_place(caller.id)?;
         }
-        processes.iter().flat_map(SavedProcess::thread_ids).try_for_each(|id| id.detach(0))?;
-        Ok(processes)
+        (self.moving.signals, self.moving.is_detached) = (Some(pending_signals(processes)?), true);
+        processes.iter().flat_map(SavedProcess::thread_ids).try_for_each(|id| id.detach(0))
+    }
+
+    /// Traces a parked program again. After an error it must be killed.
+    fn seize_parked(&mut self, processes: &[SavedProcess]) -> io::Result<()> {
+        let is_detached = std::mem::take(&mut self.moving.is_detached);
+        processes.iter().filter(|_| is_detached).try_for_each(|it| take_back(&it.threads))
+    }
+
+    /// Whether a signal has come since the program was let go, which CRIU may have missed. After an error it must be killed.
+    pub fn has_late_signal(&mut self, processes: &[SavedProcess]) -> io::Result<bool> {
+        self.seize_parked(processes)?;
+        Ok(self.moving.signals != Some(pending_signals(processes)?))
     }
 
     /// Remembers the number of a timed call that a stop has interrupted, since the thread's registers are about to lose it.
@@ -141,25 +197,39 @@ impl Tracer {
             };
         }
         id.set_registers(&registers)?;
-        Ok(SavedThread { id: id.0, state: id.state()?, signal_mask: id.swap_signal_mask(u64::MAX)?, exit_word })
+        Ok(SavedThread {
+            id: id.0,
+            state: id.state()?,
+            signal_mask: id.swap_signal_mask(u64::MAX)?,
+            exit_word,
+            attributes: Attributes::of(id)?,
+        })
     }
 
     /// Undoes [`Tracer::park`], and leaves the program held. After an error it must be killed.
-    pub fn unpark(&mut self, processes: &[SavedProcess]) -> io::Result<()> {
-        for SavedProcess { id, threads, descriptors: own, .. } in processes {
-            take_back(threads)?;
+    pub fn unpark(&mut self, processes: &[SavedProcess], files: &Descriptors) -> io::Result<()> {
+        self.seize_parked(processes)?;
+        let was_let_go = self.moving.signals.take().is_some();
+        for process @ SavedProcess { id, descriptors: own, timers, .. } in processes {
             let caller = Caller::new(Tid(*id))?;
-            // CRIU leaves some behind if a signal interrupts it.
-            let strays = Vec::from_iter(descriptors(Tid(*id)).filter(|it| !own.contains(it)));
-            strays.iter().filter_map(|it| it.parse().ok()).try_for_each(|it| caller.close(it))?;
-            if let Some(space) = self.census.space(Tid(*id)) {
+            if was_let_go {
+                // CRIU leaves some behind if a signal interrupts it.
+                let taken = Vec::from_iter(files.places(caller.id).iter().map(|(it, _)| it.descriptor.to_string()));
+                let strays =
+                    Vec::from_iter(descriptors(caller.id).filter(|it| !own.contains(it) || taken.contains(it)));
+                strays.iter().filter_map(|it| it.parse().ok()).try_for_each(|it| caller.close(it))?;
+                put_in(&caller, files)?;
+                let pending = pending_signals(std::slice::from_ref(process))?;
+                timers.iter().try_for_each(|it| it.resume(&caller, &pending))?;
+            }
+            if let Some(space) = self.census.space(caller.id).filter(|_| was_let_go) {
                 // A ring cannot pass through a socket.
                 let pager = caller.open_pager()?;
                 let ring = caller.take(pager, space.origin.keep_alive.as_fd())?;
                 caller.call(libc::SYS_mmap, [0, PAGE, 0, libc::MAP_SHARED.cast_unsigned().into(), ring])?;
                 caller.close(pager).and_then(|()| caller.close(ring))?;
             }
-            caller.unmap(PARKING_PLACE, PAGE)?;
+            caller.unmap_parking_place()?;
             caller.finish()?;
         }
         processes.iter().flat_map(|it| &it.threads).try_for_each(SavedThread::give_back)
@@ -169,7 +239,6 @@ impl Tracer {
     pub fn keep_mutexes(&self, processes: &[SavedProcess]) -> io::Result<()> {
         const HEAD_BYTES: u64 = 24;
         for process in processes {
-            take_back(&process.threads)?;
             let first = Caller::new(Tid(process.id))?;
             for caller in process.thread_ids().map(|id| first.for_thread(id)) {
                 caller.call(libc::SYS_set_robust_list, [0, HEAD_BYTES, 0, 0, 0])?;

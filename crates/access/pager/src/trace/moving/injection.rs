@@ -11,16 +11,17 @@ use fatewire_paging::abi::PAGE;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee, Wait};
 use fatewire_sys::thread::Tid;
 
-use super::state::SavedThread;
-
 /// `mov eax, 34; syscall; jmp` back.
 const LOOP: [u8; 9] = [0xB8, 34, 0, 0, 0, 0x0F, 0x05, 0xEB, 0xF7];
 const SYSCALL: [u8; 2] = [0x0F, 0x05];
 
+/// The page behind that loop's, to which calls write their results.
+const RESULTS: u64 = PARKING_PLACE + PAGE;
+
 const STOP_WAIT: Duration = Duration::from_secs(10);
 const SPIN: Duration = Duration::from_micros(200);
 
-/// A SIGSTOP, which cannot be blocked, takes effect but shows as [`Stop::Paused`]. See [`SavedThread::give_back`].
+/// A SIGSTOP, which cannot be blocked, takes effect but shows as [`Stop::Paused`]. See `SavedThread::give_back`.
 fn await_stop(id: Tid) -> io::Result<Stop> {
     let began = Instant::now();
     loop {
@@ -43,7 +44,7 @@ fn await_stop(id: Tid) -> io::Result<Stop> {
 
 /// A thread that makes system calls for the tracer.
 pub struct Caller {
-    id: Tid,
+    pub id: Tid,
     /// The address of a `syscall` instruction.
     instruction: u64,
 }
@@ -84,7 +85,10 @@ impl Caller {
             }
         }
         let result = id.registers()?.rax;
-        crate::trace::attach::traps::succeeded(result.wrapping_neg()).map(|()| result)
+        match i32::try_from(result.wrapping_neg()) {
+            Ok(error @ 1..4096) => Err(io::Error::from_raw_os_error(error)),
+            _ => Ok(result),
+        }
     }
 
     pub fn unmap(&self, address: u64, bytes: u64) -> io::Result<()> {
@@ -96,7 +100,29 @@ impl Caller {
         let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE).cast_unsigned().into();
         let access = (libc::PROT_READ | libc::PROT_EXEC).cast_unsigned().into();
         self.call(libc::SYS_mmap, [PARKING_PLACE, PAGE, access, flags, u64::MAX])?;
+        let access = (libc::PROT_READ | libc::PROT_WRITE).cast_unsigned().into();
+        self.call(libc::SYS_mmap, [RESULTS, PAGE, access, flags, u64::MAX])?;
         self.write(&LOOP, PARKING_PLACE)
+    }
+
+    pub fn unmap_parking_place(&self) -> io::Result<()> {
+        self.unmap(PARKING_PLACE, 2 * PAGE)
+    }
+
+    /// Returns what a call writes at the address that it is given.
+    pub fn fetch(&self, call: impl FnOnce(u64) -> io::Result<u64>) -> io::Result<[u8; 32]> {
+        let mut result = [0; 32];
+        call(RESULTS).and_then(|_| self.id.read(RESULTS, &mut result)).map(|_| result)
+    }
+
+    /// Whether the thread may inspect the pager, as it must in order to [take](Caller::take) its descriptors. Landlock forbids
+    /// that too, and shows in no other way.
+    pub fn is_free(&self) -> io::Result<bool> {
+        const MEMORY: u64 = 1;
+        match self.call(libc::SYS_kcmp, [self.id.0.cast_unsigned().into(), std::process::id().into(), MEMORY, 0, 0]) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
+            compared => compared.map(|_| true),
+        }
     }
 
     fn write(&self, bytes: &[u8], address: u64) -> io::Result<()> {
@@ -136,25 +162,8 @@ pub fn aim_at_parking_place(id: Tid) -> io::Result<()> {
     id.set_registers(&Registers { rip: PARKING_PLACE, orig_rax: u64::MAX, ..id.registers()? })
 }
 
-/// Seizes parked threads, and waits until each has stopped.
-pub fn take_back(threads: &[SavedThread]) -> io::Result<()> {
-    let ids = || threads.iter().map(|it| Tid(it.id));
-    ids().try_for_each(|id| id.seize().and_then(|()| id.interrupt()))?;
-    ids().try_for_each(await_parked)
-}
-
-fn await_parked(id: Tid) -> io::Result<()> {
+pub fn await_parked(id: Tid) -> io::Result<()> {
     let is_parked =
         await_stop(id)? == Stop::Paused && (PARKING_PLACE..PARKING_PLACE + PAGE).contains(&id.registers()?.rip);
     if is_parked { Ok(()) } else { Err(io::Error::other("a parked thread has been killed")) }
-}
-
-impl SavedThread {
-    /// Gives a thread that is at a [`Stop::Paused`] its own state back. It stops again as soon as it is resumed, which shows
-    /// whether its process has been stopped meanwhile.
-    pub(super) fn give_back(&self) -> io::Result<()> {
-        Tid(self.id).set_state(&self.state)?;
-        Tid(self.id).swap_signal_mask(self.signal_mask)?;
-        Tid(self.id).interrupt()
-    }
 }

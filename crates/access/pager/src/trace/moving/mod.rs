@@ -6,8 +6,10 @@
 //! orphan nor an image that is restored by hand can run the program.
 
 mod arrival;
-mod connections;
+mod attributes;
 pub mod departure;
+mod descriptors;
 mod hold;
 mod injection;
 pub mod state;
+mod timers;

@@ -1,10 +1,14 @@
 //! What the tracer knows of a move.
 
+use std::io;
 use std::time::Instant;
 
 use fatewire_paging::InheritedTable;
+use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 use serde::{Deserialize, Serialize};
+
+use super::injection::await_parked;
 
 #[derive(Default)]
 pub struct Moving {
@@ -16,6 +20,10 @@ pub struct Moving {
     pub(super) has_lists: bool,
     /// The restored processes, until they may run.
     pub(super) arriving: Vec<SavedProcess>,
+    /// Whether the parked program is untraced.
+    pub(super) is_detached: bool,
+    /// Once it has been let go, the signals that then waited for each of its threads and processes.
+    pub(super) signals: Option<Vec<[u32; 32]>>,
 }
 
 impl Moving {
@@ -35,6 +43,7 @@ pub struct SavedProcess {
     /// The address of its stub, if it is paged.
     pub(super) stub: Option<u64>,
     pub(super) threads: Vec<SavedThread>,
+    pub(super) timers: Vec<super::timers::Timer>,
     /// The numbers of its descriptors, which only the source needs.
     #[serde(skip)]
     pub(super) descriptors: std::collections::BTreeSet<String>,
@@ -50,6 +59,33 @@ pub(super) struct SavedThread {
     pub state: Vec<u8>,
     pub signal_mask: u64,
     pub exit_word: u64,
+    pub attributes: super::attributes::Attributes,
+}
+
+/// What an heir gives the restored processes besides.
+pub struct Belongings {
+    pub table: fatewire_checkpoint::Table,
+    /// The sockets that have lived on, by inode.
+    pub sockets: std::collections::BTreeMap<u64, std::os::fd::OwnedFd>,
+    /// How far the source's clocks are ahead of this host's.
+    pub skew: fatewire_checkpoint::clocks::Pair,
+}
+
+/// Seizes parked threads, and waits until each has stopped.
+pub(super) fn take_back(threads: &[SavedThread]) -> io::Result<()> {
+    let ids = || threads.iter().map(|it| Tid(it.id));
+    ids().try_for_each(|id| id.seize().and_then(|()| id.interrupt()))?;
+    ids().try_for_each(await_parked)
+}
+
+impl SavedThread {
+    /// Gives a thread that is at a [`Stop::Paused`] its own state back. It stops again as soon as it is resumed, which shows
+    /// whether its process has been stopped meanwhile.
+    pub(super) fn give_back(&self) -> io::Result<()> {
+        Tid(self.id).set_state(&self.state)?;
+        Tid(self.id).swap_signal_mask(self.signal_mask)?;
+        Tid(self.id).interrupt()
+    }
 }
 
 impl SavedProcess {
