@@ -1,22 +1,10 @@
-"""A drain returns once a blade's copies are on other blades, and `remove` never discards a copy that has not been replaced
-(docs/operations.md, O22 and O25). `restart` refuses a step that would lose a page (docs/cluster.md, O6).
+"""A drain keeps a copy that it could not read, so that a passing read error loses nothing.
 
-Part of a disk fails its reads for a few seconds, as when one device of a logical volume is out of reach, and then has all its data
-again. Meanwhile the blade is drained. The switch knows that it could not read those pages. It writes "corrupt" to the new copy,
-and frees the old one. The drain exits with 0, the volume is `healthy`, and `events` has nothing of it. The flushed pages are gone for good.
-Without the drain, they can all be read once the fault has passed.
-
-By default the volume has one copy. With MODE=shared it has two, all three blades are on the same disk, as after a plain `up`, and the
-step is `restart --all`.
-
-Cause (read): `finish_rebuild` (crates/core/control-state/src/rebuild.rs:350) is told `has_corrupt_pages`, but keeps only an absent
-member's copy for that. One that is present is dropped, and nothing reports the pages.
-
-CONTROL=1 has the same fault, and no planned step.
+Part of a disk fails its reads while its blade is drained, and then has all its data again. By default the volume has one copy. With
+MODE=shared it has two, all three blades are on the same disk, and the step is `restart --all`. CONTROL=1 takes no planned step.
 """
 # id: disk-4 at 27a980e6
-# expected to fail: `drain` and `restart --all` free copies that they could not read, and exit with 0. 100 pages are gone, under `healthy`.
-# loss: lost data
+# variants: MODE=shared
 
 import time
 

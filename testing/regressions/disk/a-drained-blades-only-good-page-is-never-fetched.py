@@ -1,17 +1,8 @@
-"""If no member can read some page, a dead blade's copy is kept until it returns, "and the volume then moves back to it to recover the
-page" (docs/operations.md, "Rebuilds"). Service resumes by itself, and nothing waits without saying why (promise 10).
+"""A drained blade that has the only good image of a page supplies it, also after a crash during its drain.
 
-One bit has flipped on r0-disk0. The operator drains r0-disk1, which crashes and is started again during the drain. The new copy gets
-that page as corrupt. r0-disk1 is live and has the page, but is never asked. The volume is `healthy` with no note, and reading the page
-fails. `drain` waits, and gives up after a minute with a pointer to `status`, which blames a lack of room.
-`undrain` would cure it, but nothing says so.
-
-Cause (read, and `undrain` confirms it): `need` (crates/core/control-state/src/rebuild.rs:131) returns only to a former member that is not drained.
-
-CONTROL=1 leaves the crash out.
+One bit has flipped on r0-disk0. The operator drains r0-disk1, which crashes and is started again. CONTROL=1 leaves the crash out.
 """
 # id: disk-8 at 27a980e6
-# expected to fail: A page stays unreadable under `healthy`, while a live blade has it. The drain stalls, and `status` blames room.
 
 import os
 import time

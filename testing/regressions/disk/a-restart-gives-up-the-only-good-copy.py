@@ -1,21 +1,10 @@
-"""`restart` refuses a step that would end a task or lose a page (docs/cluster.md, O6), and `second_copy = "disk"` keeps the same
-promises as two copies in DRAM (docs/memory.md).
+"""`restart` of a DRAM blade that cannot be drained first reads the copy on disk, and repairs it or refuses.
 
-The rack is the one that docs/memory.md advises, with two blades of each sort. One bit has flipped in a disk-memory blade's file.
-The region's copy in DRAM is sound, and the other DRAM blade has room for it. `restart --all` exits with 0, and the page is gone for good.
-All it takes is one ordinary mirrored region in the same rack. That has nowhere to go, so the drain is refused as a whole, and
-`restart` stops the DRAM blade with nothing moved.
-
-Cause (read, and confirmed by MODE=alone): `hand_over` (crates/fatewire/src/launch/restart.rs:172) falls back from a refused drain to
-`spare::check`, which only counts copies (spare.rs:144). Nothing reads the disk's copy before the other one is given up.
-
-CONTROL=1 flips nothing. MODE=alone has no ordinary region, so the drain works, and nothing is lost.
-MODE=reads has a disk that fails every read, and loses every page. With MODE=hang the disk hangs for 30 s. Its blade is declared dead,
-the region is `lost` and its export ends, and `restart` still exits with 0.
+One bit has flipped in a disk-memory blade's file, and an ordinary mirrored region has nowhere to go. With MODE=reads the disk fails every
+read, and with MODE=hang it hangs for 30 s. MODE=alone has no ordinary region, so the drain works. CONTROL=1 flips nothing.
 """
 # id: disk-1 at 27a980e6
-# expected to fail: `restart` exits with 0, and loses a page. If the disk fails its reads or hangs, it loses the region.
-# loss: lost data
+# variants: MODE=reads MODE=hang
 
 import time
 

@@ -1,18 +1,8 @@
-"""`restart` refuses a step that would lose a page (docs/cluster.md, O6). A flush survives one storage blade's crash, and service
-resumes by itself after one failure (promises 2 and 10).
+"""`restart` of one of two storage blades loses no flush while the other's disk takes writes and fails every read.
 
-A rack has two storage blades. The disk of r0-disk0 takes writes, and fails every read. Nothing has read it yet, so the volume is
-`healthy`. The operator restarts r0-disk1 while a client writes and flushes. Those flushes reach only the bad disk, whose blade exits
-when the catch-up reads it. The volume is `unavailable`, and `volume choose`, the only way on, loses the flushed writes.
-
-Cause (read): as with a disk-memory blade, `hand_over` (crates/fatewire/src/launch/restart.rs:172) goes on after a refused drain, and
-nothing reads the copy that is about to be the only one.
-
-CONTROL=1 leaves the disk sound.
+Nothing has read that disk yet, so the volume is `healthy`. CONTROL=1 leaves the disk sound.
 """
 # id: disk-10 at 27a980e6
-# expected to fail: `restart` of the good storage blade makes a volume `unavailable`. `volume choose` then loses 6 to 11 flushed writes.
-# loss: lost data
 
 import subprocess
 import time

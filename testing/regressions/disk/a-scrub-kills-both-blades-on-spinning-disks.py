@@ -1,17 +1,8 @@
-"""`scrub` reads every copy while the rack serves (docs/operations.md, O61), and a sound part is not declared dead (docs/failures.md).
+"""`scrub` of scattered pages and seven snapshots, on sound disks that take 12 ms for a read, fails no write and kills no blade.
 
-A volume of 4 MiB was written in random order, as databases are, and has seven snapshots. Both blades have sound spinning disks,
-which take 12 ms for a read. `scrub` stops the volume's writes for over 20 s, has the storage blades declared dead, and checks no page.
-With MICROS=3000, as on a network disk, no blade dies, but writes stall for 6 s and the scrub still checks no page, however often it is run.
-
-Cause (read, and the stall fits 8 x 256 reads): a scrub asks eight groups at once (crates/core/switch/src/supervisor/scrub.rs:10), here all on
-one lane, for 256 pages each. `read_uncached` (crates/host/disk/src/store.rs:444) reads scattered pages one after another on that lane,
-which sends nothing meanwhile. After 5 s the switch gives the scrub up, and after 20 s it declares the blade dead.
-
-CONTROL=1 has the same disks, and reads every page of the volume through its export instead.
+MICROS sets another time for a read. CONTROL=1 reads every page through the volume's export instead.
 """
 # id: disk-7 at 27a980e6
-# expected to fail: `scrub` checks no page, stalls writes for 23 s, and has both storage blades declared dead. At 3 ms a read none dies, but it still checks nothing.
 
 import os
 import random

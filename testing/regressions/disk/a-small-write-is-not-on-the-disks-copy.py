@@ -1,19 +1,8 @@
-"""An acknowledged write is on every live copy, and survives one memory blade's crash (promise 1), also with `second_copy = "disk"`.
+"""Writes of 512 bytes while a disk-memory blade's disk fails its reads leave every page with two copies.
 
-A disk-memory blade's disk fails its reads for a moment, and then works again with all its data. Meanwhile a client writes 512 bytes
-into each of 256 pages, and each write is acknowledged. The blade could not read those pages, so it threw them away, and confirmed the
-writes all the same. It logs nothing, no repair starts, and the region stays `healthy`. Ten seconds later, with every disk sound, the
-DRAM blade's crash loses the 256 pages, with what they held before.
-
-Cause (read): `Replica::write` (crates/core/blade/src/replica.rs:338) commits `Edit::Poison` and answers as for any write, so the switch
-never learns that a repair is due. `SwapFile::read` (crates/host/memory/src/disk/file.rs:160) takes one failed read for damage.
-
-CONTROL=1 leaves the disk sound. MODE=whole writes whole pages during the same fault, and loses nothing.
-MODE=restart has a planned `restart` in place of the crash.
+Ten seconds later the DRAM blade crashes, or with MODE=restart is restarted. MODE=whole writes whole pages. CONTROL=1 leaves the disk sound.
 """
 # id: disk-2 at 27a980e6
-# expected to fail: Acknowledged 512-byte writes erase 256 pages of the disk's copy, under `healthy`. One blade's crash or `restart` loses them.
-# loss: lost data
 
 import time
 

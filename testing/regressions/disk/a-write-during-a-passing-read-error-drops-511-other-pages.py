@@ -1,20 +1,10 @@
-"""A flush survives one storage blade's crash (promise 2), and `healthy` means that every page has all its copies (docs/operations.md).
+"""A write while a disk cannot read the page's index leaf costs none of the leaf's other pages.
 
-Part of r0-disk0's disk fails its reads for a moment, soon after `up`, and then has all its data again. Meanwhile a client writes one whole
-page in each 2 MiB of a volume. The blade cannot read those index leaves, so it writes new ones in which every other page is lost, and frees
-the old ones. It tells the switch nothing, so nothing is repaired, and the volume stays `healthy`. Ten seconds later, with sound disks,
-r0-disk1 crashes, and nearly all of the volume's flushed pages give errors.
-
-Cause (read): `Index::fill` (crates/host/disk/src/index.rs:419) takes a leaf that it cannot load for lost, and retires its slots. The two
-copies of a leaf are written near each other (`store_leaves`), so one bad stretch of a disk takes both. The fix of storage-15 covers only a
-disk whose first three blocks fail too (`is_readable`, crates/host/disk/src/medium.rs).
-
-CONTROL=1 leaves the disk sound. MODE=idle has the same fault, and no writes during it.
-With MODE=shared both blades are on that disk, as after a plain `up`. The pages are then lost for good, with no crash at all.
+Ten seconds later, with sound disks, the mirror crashes. With MODE=shared both blades are on that disk, and none crashes.
+MODE=idle writes nothing during the fault. CONTROL=1 leaves the disk sound.
 """
 # id: disk-9 at 27a980e6
-# expected to fail: Two writes cost a copy 1,022 other flushed pages, under `healthy`. If both blades share the disk, as after a plain `up`, they are lost with no crash.
-# loss: lost data
+# variants: MODE=shared
 
 import time
 

@@ -1,18 +1,10 @@
-"""`scrub` durably repairs bad pages, and exits with 1 if copies cannot be read (docs/operations.md, O61).
+"""`scrub` reads its repairs back, so after it has succeeded one crash loses nothing.
 
-A disk-memory blade's disk takes writes, and fails every read. `scrub` says that it has repaired every page, and exits with 0, as often
-as it is run. The blade stays `live`, and the region `healthy`, though a sound disk-memory blade is spare. The DRAM blade's crash then
-loses every page. A storage blade on such a disk exits, and is rebuilt.
-
-Cause (read): `SwapFile::read` (crates/host/memory/src/disk/file.rs:160) turns any error into one corrupt page, and never stops the
-blade. The repair goes to the same slot (disk/mod.rs:74), and `scrub_answered` (crates/core/switch/src/group/scrub.rs:118) counts it
-when it is queued. Nothing reads it back.
-
-CONTROL=1 leaves the disk sound. MODE=sector has only one block that stays unreadable.
+A disk-memory blade's disk takes writes, and fails every read. MODE=sector has only one block that stays unreadable.
+CONTROL=1 leaves the disk sound.
 """
 # id: disk-3 at 27a980e6
-# expected to fail: `scrub` says "repaired: 1024" and exits with 0, each time. One crash then loses every page.
-# loss: lost data
+# variants: MODE=sector
 
 import time
 

@@ -1,15 +1,8 @@
-"""`scrub` reads every copy from disk, and exits with 1 if copies differ or cannot be read (docs/operations.md, O61).
+"""`scrub` exits with 1 if a blade stops because its disk fails every read.
 
-A volume has three copies, and one of their disks fails every read. That blade exits at the scrub's first read. The scrub starts again
-with the other two, exits with 0, and prints what it prints for a sound rack. With two copies (MODE=two) it also exits with 0.
-
-Cause (read): `restart_scrub` (crates/core/switch/src/group/scrub.rs:33) forgets that a member has left, and the command
-(crates/fatewire/src/operate/scrub.rs:74) fails only for a group of which no copy was read.
-
-CONTROL=1 leaves the disk sound.
+The volume has three copies, or with MODE=two it has two. CONTROL=1 leaves the disk sound.
 """
 # id: disk-6 at 27a980e6
-# expected to fail: `scrub` exits with 0 when a copy cannot be read. With three copies it prints nothing unusual.
 
 from bad_disks import EVERYTHING, DiskRack, fill
 from harness import CONTROL, MODE, main, own_mounts

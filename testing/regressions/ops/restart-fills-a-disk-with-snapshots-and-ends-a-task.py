@@ -1,19 +1,9 @@
-"""`restart` must not end a task by filling a disk with the copies that it moves.
+"""The copies that `restart` moves leave a reserve on each disk, so that a running service can go on writing.
 
-Promises: "No task dies of a drain, whatever its class" (docs/operations.md). With `restart --all`, "Everything" is kept, and
-"Tasks run on" (docs/upgrading.md).
-
-Three storage blades have disks of 400 MiB, and the fullest is a seventh full. A service appends to a volume that has 40 MiB of
-files and 14 snapshots. `restart` drains a blade, which writes each snapshot out in full, until the third disk has no room left.
-The live volume has moved there by then, so the service's next write fails, and so do its mount and its task.
-
-Cause (read): a drain checks only `--blade-size` (crates/core/control-state/src/parts.rs, `check_room_to_drain`), and a storage
-blade takes a move's pages until the disk is full. Nothing keeps room for the volumes that it serves, as
-crates/core/control-state/src/room.rs does for memory.
-
-MODE=crash kills the blade instead, and its rebuild does the same. CONTROL=1 takes no snapshot."""
+Three storage blades have disks of 400 MiB. A service appends to a volume that has 40 MiB of files and 14 snapshots, each of which is
+written out in full when it moves. MODE=crash kills the blade instead. CONTROL=1 takes no snapshot.
+"""
 # id: ops-13 at 27a980e6
-# expected to fail: Moved snapshots fill a disk that was 3% full, and a running service dies.
 # variants: MODE=crash
 
 import os

@@ -1,19 +1,9 @@
-"""A disk-memory blade whose disk fails a write stops, and its copies are rebuilt (docs/memory.md, "A disk that fails a write").
-An acknowledged write is on every live copy, and survives one memory blade's crash (promise 1).
+"""A disk-memory blade whose disk fails a writeback stops without waiting for another write, and its copies are rebuilt.
 
-A region with `second_copy = "disk"` takes 1 MiB just as its disk begins to fail writes, and is then only read. The disk is a thinly
-provisioned one whose pool has run out. The blade's own `fdatasync` gets the error, but the blade stays `live` and the region
-`healthy`, with nothing in `events` or the log, although a sound disk-memory blade is spare. The kernel has marked the pages clean, so
-it drops them when it wants the memory. The DRAM blade's crash then loses them.
-
-Cause (read, and confirmed by MODE=write): `SwapFile::tidy` (crates/host/memory/src/disk/file.rs:226) only stores the error in
-`failure`, and only `SwapFile::write` (line 147) looks there. So the blade stops at its next write, however far off that is.
-
-CONTROL=1 leaves the disk sound. MODE=write writes one more page after the error, which does stop the blade.
+A region with `second_copy = "disk"` takes 1 MiB just as its thinly provisioned disk runs out, and is then only read. The kernel drops its
+cache, and the DRAM blade crashes. MODE=write writes one more page after the error. CONTROL=1 leaves the disk sound.
 """
 # id: record-1 at 27a980e6
-# expected to fail: A disk-memory blade whose writeback fails stays `live`, and its region `healthy`. Once the kernel drops the cache, the DRAM blade's crash loses all 256 acknowledged pages.
-# loss: lost data
 
 import os
 import subprocess

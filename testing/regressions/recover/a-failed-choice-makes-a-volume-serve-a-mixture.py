@@ -1,22 +1,9 @@
-"""A `volume choose` that exits with 1 takes effect for some extents. The volume then serves two moments at once, though `--mix` was never given.
+"""A `volume choose` that is refused takes effect for no extent, so the volume never serves two moments without `--mix`.
 
-A volume has two extents, each on its own pair of storage blades. One blade misses a flushed write. Then all four are down, and that blade
-returns first. `status` advises `volume choose`, which fails: the blade "has no whole copy of 1 of the 2 extents ..., so choose another
-blade". The operator starts a blade of the other pair instead. The volume now serves the first extent without its flushed write, beside
-the second with a later one. In the other order of those two steps, `choose` is refused until it has `--mix`.
-
-Promises: docs/restoring.md (a mixture "can corrupt a file system", and needs `--mix`), and promises 2 and 3, since the only command that
-accepted a loss has failed.
-
-Cause (read): `choose` (control-state/src/forks.rs:110 and 127) asks for `--mix` only if some extent needs no choice. Here both need one, so
-each is given the blade. One follows it, and the other rejects it (copies.rs:30) and later goes on by itself. The log knows that the blade
-never held that extent, so it could refuse at once. Or a rejection could stop the extents that have followed.
-
-CONTROL=1 starts the other pair's blade before the choice.
+Each of two extents has its own pair of blades. One blade misses a flushed write, all four go down, and that blade is chosen when it returns
+first. CONTROL=1 starts the other pair before the choice.
 """
 # id: recover-8 at 27a980e6
-# expected to fail: A `choose` that exits with 1 takes effect for one extent. The volume later serves a mixture that lacks a flushed write.
-# loss: lost data
 
 import time
 

@@ -1,18 +1,8 @@
-"""A volume that grew while its mirror was away can never go on from that mirror, though the mirror has the whole file system.
+"""A volume that grew while its mirror was away can go on from that mirror with `--mix`, after the other blade's disk is lost.
 
-One of two storage blades is down, and `volume resize` succeeds. The other blade's disk is then lost, and it starts again empty. `status` advises
-`volume choose`, which fails for both blades, with and without `--mix`, since neither has the new extent. The volume stays `unavailable`, and
-`volume mount` does not return. The file system had not grown yet, and an export can still read the first extent.
-
-Promises: docs/storage.md ("If its disk is lost, choose the mirror"), and docs/restoring.md (for "every copy is older": "choose a copy to accept it").
-
-Cause (read): `choose` (switch/src/group/fork.rs:31) needs a whole copy for each extent, and nothing lets the operator give an extent up.
-`--mix` could cut the volume back, or blank those extents. Or `resize` could be refused while the new extent would have one copy.
-
-CONTROL=1 leaves the resize out.
+No blade has the new extent, so it starts empty. CONTROL=1 leaves the resize out.
 """
 # id: recover-11 at 27a980e6
-# expected to fail: No choice brings a volume back, and it does not mount, though the mirror has its file system.
 
 import shutil
 

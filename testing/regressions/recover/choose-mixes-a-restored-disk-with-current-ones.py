@@ -1,18 +1,8 @@
-"""`volume choose` joins an old disk's extent to another blade's current one. It exits with 0 without `--mix`, and the volume is `healthy`.
-
-A volume has two extents, each on its own pair of storage blades. The first pair's folders are lost, and one is put back from an earlier copy.
-`status` advises `volume choose`. That gives no word of a mixture, though the volume then has round 1 in one extent and round 3 in the other.
-
-Promises: docs/restoring.md (a mixture "can corrupt a file system", and a choice that takes only some extents from its blade needs `--mix`).
-
-Cause (read): `choose` (control-state/src/forks.rs:110) excuses a blade that the log still lists as a member of those extents. But a member
-whose folder has gone back is as stale as any other. A choice for some extents could always need `--mix` if its copy is below the floor.
+"""`volume choose` needs `--mix` to join an old disk's extent to another blade's current one, though the log lists that disk as a member.
 
 CONTROL=1 leaves the blade's folder as it was, and the volume needs no choice.
 """
 # id: recover-10 at 27a980e6
-# expected to fail: `choose` joins a restored disk's extent to current ones, without `--mix`, and the volume is `healthy`.
-# loss: wrong answer
 
 import shutil
 

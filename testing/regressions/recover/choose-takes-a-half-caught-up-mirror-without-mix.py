@@ -1,20 +1,8 @@
-"""`volume choose` goes on with a mirror that has its extents from two moments. It exits with 0, and never asks for `--mix`.
+"""`volume choose` needs `--mix` for a mirror that caught up with one of two extents, also once later writes have dropped it from both.
 
-A volume has two extents on two blades. One blade is away during flushed writes to both. It returns, catches up with the first extent, and
-dies again before the second is done. After one more write to each extent the other blade is lost, and the operator chooses the mirror. The
-volume then has a write in its first extent, and lacks one in its second that was flushed before that.
-
-Promises: docs/restoring.md ("If it had caught up with only some extents, choosing it needs `--mix`").
-
-Cause (read): `choose` (control-state/src/forks.rs:114 to 118) sees an uneven catch-up only while the blade is still a member of some extent.
-Once a write has dropped it from those too, all extents list it as `former`, with nothing to say that it left them at different times.
-The rack could mark the blade as uneven for that volume until it has caught up with every extent.
-
-CONTROL=1 leaves the last writes out, and the choice is refused.
+CONTROL=1 leaves those writes out.
 """
 # id: recover-9 at 27a980e6
-# expected to fail: `choose` exits with 0 on a mirror of two moments, without `--mix`.
-# loss: wrong answer
 
 import os
 

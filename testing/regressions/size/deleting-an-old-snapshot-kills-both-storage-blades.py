@@ -1,22 +1,10 @@
-"""Deleting one old snapshot does not stall other tenants' volumes, or get both storage blades declared dead.
+"""Deleting one old snapshot does not stall other tenants' volumes, or get a storage blade declared dead.
 
-A database of 8 GiB changes one page in each 2 MiB between snapshots, and keeps 60 of them. The oldest is deleted. Meanwhile another
-tenant writes and flushes one page, again and again. The blades' disks read as a common cloud disk does (3,000 reads and 125 MiB a
-second), and the old snapshots are no longer in the page cache. With FAST=1 the disks are not limited, and the stall is about 12 µs
-for each snapshot and each 2 MiB: 5 s for 100 snapshots.
-The deaths show in some runs, and did with SNAPSHOTS=118, which takes 14 GB of disk and not 7.
-CONTROL=1 has the same disks, and deletes the same snapshot while it is the only one.
-
-Promises: a sound part is not declared dead, and service goes on (docs/failures.md, promise 10 of docs/promises.md). Deleting a clone
-must not stall other tenants (backup-18, whose fix helps only where relatives have the *same* stored leaf).
-
-Cause (read; the stall's growth with snapshots times leaves is measured): `DiskStore::remove` (crates/host/disk/src/store.rs:313) frees a
-whole extent in one commit, under the store's only lock. For each leaf, `Index::release` (crates/host/disk/src/index.rs:346) loads that
-leaf of every relative from the disk, because a page that only this snapshot has is found in none of them. Both mirrors do so at the
-same moment, and after 20 s without a word from a data thread the switch declares them dead.
+A database of 8 GiB changes one page in each 2 MiB between snapshots, and keeps 60 of them. The oldest is deleted while another tenant
+writes and flushes. The disks make 3,000 reads a second, unless FAST=1, and the old snapshots are not in the page cache.
+CONTROL=1 deletes the same snapshot while it is the only one.
 """
 # id: size-1 at 27a980e6
-# expected to fail: Deleting one old snapshot stalls every volume on both mirrors. Both storage blades are declared dead, and another tenant's write gets `EIO`.
 
 import os
 import threading

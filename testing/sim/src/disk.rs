@@ -376,6 +376,11 @@ impl Pages for Handle {
                         (now.pages, now.sums, now.last_changes) = (source.pages, source.sums, source.last_changes);
                     }
                     Edit::Pedigree(pedigree) => now.pedigree = Some(Arc::new((*pedigree).clone())),
+                    Edit::Poison(page, Some(sum))
+                        if now
+                            .pages
+                            .get(page)
+                            .is_some_and(|it| it.as_ref().is_some_and(|it| checksum(xxh3_64(&**it)) == *sum)) => {}
                     Edit::Poison(page, sum) => {
                         now.pages.insert(*page, None);
                         now.sums.insert(*page, *sum);

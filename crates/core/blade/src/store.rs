@@ -20,8 +20,8 @@ pub enum Content<'a> {
     Hole,
     /// The page holds these bytes.
     Data(&'a Page),
-    /// The page's image is missing or fails its checksum. The page stays corrupt until it is overwritten whole or
-    /// discarded. The value is the checksum of the image that it should hold, if that is known.
+    /// The page's image is missing or fails its checksum. The disk may yet read it, so only a whole write or a
+    /// discard gives it up. The value is the checksum of the image that it should hold, if that is known.
     Corrupt(Option<u32>),
 }
 
@@ -32,7 +32,7 @@ pub enum Edit<'a> {
     Write(u32, &'a Page),
     /// The pages become holes.
     Discard(Range<u32>),
-    /// The page becomes [`Content::Corrupt`], with this checksum.
+    /// The page becomes [`Content::Corrupt`], with this checksum. If its image has that checksum, it may stay.
     Poison(u32, Option<u32>),
     /// Adds a write to the retry table.
     Record(RetryRecord),
@@ -59,7 +59,17 @@ pub trait Store: Send + Sync + 'static {
     /// Frees a replica, if the store has it. Its handle must have been dropped.
     fn remove(&self, group: GroupId) -> Result<(), StoreError>;
 
-    /// Makes the removals so far durable, and gives their room back.
+    /// Fails if the store has failed by itself, while nobody used it. This must not block.
+    fn check(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Takes a short step at freeing what removals and discards have left behind. Returns whether more is left.
+    fn tidy(&self) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
+    /// Makes the removals so far durable, and gives their room back, however long that takes.
     fn reclaim(&self) -> Result<(), StoreError> {
         Ok(())
     }
@@ -86,6 +96,11 @@ pub trait Store: Send + Sync + 'static {
     /// How many more writes to holes the store can take, wherever they fall. It is `None` if the store cannot fill up.
     fn room(&self) -> Option<Room> {
         None
+    }
+
+    /// Whether the store's room is down to the reserve that new copies leave for the volumes which it serves.
+    fn is_at_reserve(&self) -> bool {
+        false
     }
 
     /// Whether the store takes an [`Edit::Clone`] now.
@@ -138,6 +153,9 @@ pub(crate) fn make_room_to_clone(store: &impl Store) -> Result<bool, StoreError>
 /// commit is the last one before the latest [`Pages::sync`], or a later one. A page may have become corrupt, but it is
 /// never stale or torn, and never turns into a hole.
 pub trait Pages: Send + 'static {
+    /// The most spans of 2 MiB over which the pages of one chunk may be spread. On a disk each costs a read of the index.
+    const SPANS_PER_CHUNK_MAX: usize = usize::MAX;
+
     /// The position given to the last commit.
     fn position(&self) -> Position;
 
@@ -183,13 +201,29 @@ pub trait Pages: Send + 'static {
         Ok(false)
     }
 
-    /// Passes each of these ascending, filled pages to `found` as a restarted blade would find it, whatever is cached.
+    /// Passes each of these ascending, filled pages to `found` as a restarted blade would find it, whatever is cached. It
+    /// may stop after any page, so that a slow disk does not hold up the lane.
     fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
         self.expect_copying(pages);
         for &page in pages {
             found(page, self.read(page)?);
         }
         Ok(())
+    }
+
+    /// Writes `bytes` at `offset` of a page that is corrupt. A store whose disk may yet read the rest keeps both.
+    fn amend(&mut self, page: u32, _offset: usize, _bytes: &[u8]) -> Result<(), StoreError> {
+        self.commit(&[Edit::Poison(page, None)], self.position())
+    }
+
+    /// Makes sure that the disk has these images, which have just been written as a repair, if the store cannot outlive its process.
+    fn read_back(&mut self, _pages: &[u32], _images: &[Page]) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Takes a range of pages that a commit has found to be corrupt, if there is one. It may reach beyond the replica.
+    fn take_lacking(&mut self) -> Option<Range<u32>> {
+        None
     }
 
     /// Hints that `page` is about to be used, so that the store can load it into the CPU's cache. The page may be out

@@ -2,6 +2,7 @@
 //!
 //! The switch decides from what the blades show. Nothing here ranks copies, and only a deletion frees one that lost.
 
+use crate::forks::is_on_trial;
 use crate::index::holders;
 use crate::rebuild::was_whole;
 use crate::state::{RegionKind, count};
@@ -18,6 +19,10 @@ impl Rack {
     pub(crate) fn change_group(&mut self, id: GroupId, epoch: Epoch, change: GroupChange) -> CommandResult {
         let (region, is_volume) = self.group_at(id, epoch).map(|row| (row.region, row.floor.is_some()))?;
         let was_chosen = self.view().groups[&id].chosen.is_some();
+        // An extent that goes on by itself has not followed the choice.
+        if matches!(change, GroupChange::Term(_)) && is_on_trial(&self.view().groups[&id]) {
+            self.reject_choice(id);
+        }
         match change {
             GroupChange::Term(term) => self.begin_term(id, term)?,
             GroupChange::Doubt(members) if !is_volume => return self.doubt_copies(id, members),
@@ -27,7 +32,8 @@ impl Rack {
             }
             GroupChange::Forked(sides) if is_volume => self.note_fork(id, sides),
             GroupChange::PostponeRebuild => self.postpone_rebuild(id),
-            GroupChange::RejectChoice => self.edit_group(id, |row| row.chosen = None),
+            GroupChange::RejectChoice => self.reject_choice(id),
+            GroupChange::ChoiceIsPossible => self.confirm_choice(id),
             GroupChange::Freed(blade) => {
                 self.edit_group(id, |row| row.aside.retain(|it| it.blade != blade));
             }
@@ -113,9 +119,10 @@ impl Rack {
             row.rebuild_target
                 .take_if(|target| is_member(target.part) || set_aside.iter().any(|it| it.blade == target.part));
             (row.members, row.former, row.aside) = (members.clone(), former, set_aside);
-            (row.inherited, row.fork, row.sides, row.chosen) = (false, None, None, None);
+            (row.inherited, row.fork, row.sides, row.chosen, row.choice_step) = (false, None, None, None, None);
             row.floor = row.floor.and(Some(floor));
         });
+        self.note_evenness(id);
         if !condemned.is_empty() {
             for task in condemned {
                 self.condemn(task, Cause::LostWrites(row.region));

@@ -98,6 +98,12 @@ pub enum Feature {
     /// A group that still lacks the copy of a memory blade that went silent is rebuilt there, if that blade is back.
     #[n(3100)]
     Seeds,
+    /// A drained blade whose copy is kept for corrupt pages is rebuilt on, so that it can supply them.
+    #[n(4100)]
+    DrainedBladesSupplyPages,
+    /// A choice without `--mix` takes every extent of a volume from one blade, or none.
+    #[n(4101)]
+    WholeChoices,
     /// Each restore has its own record.
     #[n(4300)]
     OwnRecords,
@@ -128,5 +134,7 @@ impl Rack {
     /// Applies the log entry that enables `features`.
     pub fn enable(&mut self, features: &BTreeSet<Feature>) {
         self.state.features.extend(features);
+        // A feature may change what a group needs.
+        self.index = crate::index::Index::of(&self.state);
     }
 }

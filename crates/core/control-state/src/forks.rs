@@ -2,11 +2,15 @@
 //!
 //! A fork in one extent stops them all, and a choice goes to them all. Each then sets every other copy aside. Once the last
 //! has done so, the copies that belong to no losing side are released, and the rest are numbered as one side.
+//!
+//! Without a fork, an extent that did not follow a choice could later go on by itself. So the choice is first *on trial*: each extent
+//! says whether it could follow, and only then does one commit send it to all.
 
+use crate::rebuild::was_whole;
 use crate::state::count;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::RegionName;
-use fatewire_wire::copies::{Aside, Likeness, Side};
+use fatewire_wire::copies::{Aside, ChoiceStep, Likeness, Side};
 use fatewire_wire::era::WENT_BACK;
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{GroupId, PartId, RegionId};
@@ -31,6 +35,10 @@ fn describe<'a>(sides: impl Iterator<Item = &'a Side>, extents: usize) -> String
         }
     };
     format!("since they parted, {}", blades.into_iter().map(side).collect::<Vec<_>>().join(", and "))
+}
+
+pub(crate) fn is_on_trial(row: &GroupRow) -> bool {
+    row.chosen.is_some() && matches!(row.choice_step, Some(ChoiceStep::Asked | ChoiceStep::Possible))
 }
 
 impl Rack {
@@ -59,6 +67,7 @@ impl Rack {
         for id in self.groups_where(volume, |_| true) {
             self.edit_group(id, |row| {
                 (row.fork, row.sides, row.chosen, row.rebuild_target) = (Some(why.into()), None, chosen(id), None);
+                row.choice_step = None;
             });
         }
     }
@@ -89,6 +98,7 @@ impl Rack {
             )),
             false => Ok(()),
         };
+        let is_whole_choice = extents > 1 && self.has(Feature::WholeChoices);
         if extents > 1 && self.has(Feature::WholeForks) {
             let (side, forked) = (self.side_with(volume, part), self.groups_where(volume, |row| row.fork.is_some()));
             let is_half_settled = (1..extents).contains(&forked.len());
@@ -110,6 +120,22 @@ impl Rack {
         if !may_mix && groups.len() < extents && groups.iter().any(|id| !self.view().groups[id].has_member(part)) {
             return mixture(groups.len());
         }
+        if is_whole_choice && !may_mix {
+            // Even a member's folder may have gone back, so one moment is certain only if one disk supplies it all.
+            let held = groups.iter().filter(|id| was_whole(&self.view().groups[id], part)).count();
+            if held == 0 {
+                return invalid(format!(
+                    "{blade} has no whole copy of {title}, so choose another blade; if the log may not know its copies, add --mix"
+                ));
+            } else if held < extents {
+                return mixture(held);
+            } else if self.state.repairs.uneven.contains(&(volume, part)) {
+                return invalid(format!(
+                    "{blade} has caught up with only some of the {extents} extents of {title}, so it may then mix two moments, \
+                     which can corrupt a file system on it; add --mix to accept that"
+                ));
+            }
+        }
         // A catch-up that was cut short leaves some extents as they were when the blade left, and others as they were later.
         let (behind, current) = (
             self.groups_where(volume, |row| row.former.contains(&part)),
@@ -123,10 +149,50 @@ impl Rack {
             ));
         }
         is_of_one_moment?;
+        let step = match may_mix {
+            false => Some(ChoiceStep::Asked),
+            // Folders that are empty by mistake must not cost a volume all its extents.
+            true => (groups.len() < extents).then_some(ChoiceStep::MayStartEmpty),
+        };
+        for id in self.groups_where(volume, is_on_trial).into_iter().filter(|id| !groups.contains(id)) {
+            self.edit_group(id, |row| row.chosen = None);
+        }
         for id in groups {
-            self.edit_group(id, |row| row.chosen = Some(part));
+            self.edit_group(id, |row| (row.chosen, row.choice_step) = (Some(part), step.filter(|_| is_whole_choice)));
         }
         Ok(())
+    }
+
+    /// Ends a choice that one extent does not follow. If that is on trial, no extent does.
+    pub(crate) fn reject_choice(&mut self, id: GroupId) {
+        let row = &self.view().groups[&id];
+        for id in if is_on_trial(row) { self.groups_where(row.region, is_on_trial) } else { vec![id] } {
+            self.edit_group(id, |row| (row.chosen, row.choice_step) = (None, None));
+        }
+    }
+
+    /// Notes that one extent could follow the choice that is on trial. The last sends it to all.
+    pub(crate) fn confirm_choice(&mut self, id: GroupId) {
+        let row = &self.view().groups[&id];
+        let (volume, Some(blade)) = (row.region, row.chosen.filter(|_| is_on_trial(row))) else { return };
+        self.edit_group(id, |row| row.choice_step = Some(ChoiceStep::Possible));
+        if self.groups_of(volume).all(|(_, row)| row.choice_step == Some(ChoiceStep::Possible)) {
+            let why = format!("the side on {} was chosen", self.state.part_name(blade));
+            self.stop_extents(volume, &why, |_| Some(blade));
+        }
+    }
+
+    /// Records which of an extent's new members hold its volume at one moment, and which do not.
+    pub(crate) fn note_evenness(&mut self, id: GroupId) {
+        let GroupRow { region, members, floor, .. } = &self.view().groups[&id];
+        let (volume, is_noted) = (*region, floor.is_some() && self.has(Feature::WholeChoices));
+        for member in members.clone().into_iter().filter(|_| is_noted) {
+            if self.groups_of(volume).all(|(_, row)| row.members.contains(&member)) {
+                self.state.repairs.uneven.remove(&(volume, member.part));
+            } else {
+                self.state.repairs.uneven.insert((volume, member.part));
+            }
+        }
     }
 
     /// Where each extent is of the side that is set aside on `blade`, as far as that is beyond doubt.

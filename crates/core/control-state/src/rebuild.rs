@@ -77,6 +77,9 @@ pub(crate) struct Repairs {
     /// For each group that lacks a copy, the memory blade that went silent with it, and may have kept its pages.
     #[cbor(n(3100), default)]
     pub seeds: BTreeMap<GroupId, PartId>,
+    /// The blades that have joined some extents of a volume since they were last a member of all.
+    #[cbor(n(4100), default)]
+    pub uneven: BTreeSet<(RegionId, PartId)>,
 }
 
 impl Repairs {
@@ -104,6 +107,9 @@ impl Repairs {
         if new.is_none_or(|row| row.members.len() >= row.replicas.into()) {
             self.seeds.remove(&id);
         }
+        if let (Some(old), None) = (old, new) {
+            self.uneven.retain(|(volume, _)| *volume != old.region);
+        }
         let blades = |row: Option<&GroupRow>| row.map_or(0, |row| holders(row).count() + row.aside.len());
         self.retry |= !self.parked.is_empty() && blades(new) < blades(old);
     }
@@ -122,13 +128,24 @@ pub(crate) fn was_whole(row: &GroupRow, blade: PartId) -> bool {
     row.former.contains(&blade) || row.members.iter().any(|incarnation| incarnation.part == blade)
 }
 
+/// Whether a blade that has kept a copy may be rebuilt on. A drained one may only if the group has all its copies without it, since
+/// it is then kept for pages that those lack.
+fn can_return(state: &State, row: &GroupRow, blade: PartId) -> bool {
+    let is_needed = || {
+        state.features.contains(&Feature::DrainedBladesSupplyPages)
+            && Need::of(state, row).whole
+            && row.former.contains(&blade)
+    };
+    state.view.parts.get(&blade).is_some_and(|it| it.state == PartState::Live && (!it.drained || is_needed()))
+}
+
 /// How urgently the group needs a rebuild target, or `None` if it should not get one now.
 pub(crate) fn need(state: &State, hosts: &Hosts, id: GroupId) -> Option<Need> {
     let row = &state.view.groups[&id];
     let need = Need::of(state, row);
     let staying = present(state, row).filter(|part| !state.view.parts[part].drained).count();
     // A whole group has former members only while they may hold the only good image of a page.
-    let is_back = |part| state.view.parts.get(part).is_some_and(|it| it.state == PartState::Live && !it.drained);
+    let is_back = |part: &PartId| can_return(state, row, *part);
     let wanted = row.rebuild_target.is_none()
         && need.copies > 0
         && row.fork.is_none()
@@ -227,12 +244,11 @@ impl Rack {
 
     pub(crate) fn rebuild_target_for(&self, id: GroupId) -> Option<PartId> {
         let row = &self.view().groups[&id];
-        let kind = self.state.regions[&row.region].kind.blade_kind();
         let present: Vec<_> = present(&self.state, row).collect();
         let barred = self.barred_from(row);
         let away: Vec<_> = holders(row).filter(|part| !present.contains(part) && !barred.contains(part)).collect();
         let is_open = |part: &PartId| !self.quarantines_part(*part) && !self.is_full(*part);
-        if let Some(back) = self.available(kind).filter(is_open).find(|part| away.contains(part)) {
+        if let Some(back) = away.iter().copied().filter(|it| can_return(&self.state, row, *it)).filter(is_open).min() {
             return Some(back);
         }
         let awaited = |part: &PartId| self.state.repairs.awaited.contains_key(part) && !self.view().parts[part].drained;
@@ -360,6 +376,7 @@ impl Rack {
             self.state.repairs.retry = true;
         }
         self.set_members(id, members, former, floor);
+        self.note_evenness(id);
         if !self.lacks_a_copy(id) {
             self.state.history.settle_copy(id, CopyOutcome::Rebuilt);
         }

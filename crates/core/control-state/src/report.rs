@@ -86,6 +86,8 @@ impl Rack {
             short_disks: short(Tier::DiskMemory),
             slow_blades: view.parts.keys().filter(|id| self.state.is_slow(**id)).count() as u64,
             copied_bytes: 0,
+            checked_bytes: 0,
+            flaws: Vec::new(),
             fabric: view.fabric.clone(),
             removed: self.state.removed.iter().cloned().collect(),
             services_down: self.services_down(asker),

@@ -3,7 +3,7 @@
 use super::shutdown::{Killed, Mounts};
 use super::{keep_tasks, mount_users, process, ready, spare};
 use crate::cli::{self, Global};
-use crate::operate::{Session, parts};
+use crate::operate::{Session, parts, scrub};
 use crate::tasks::stop::Timeout;
 use anyhow::{Context, bail, ensure};
 use fatewire_cluster::lock;
@@ -143,6 +143,7 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &m
     let undrain = (live || part.kind == PartKind::Controller) && row.is_some_and(|row| !row.drained);
 
     let handed_over = if live { hand_over(global, session, part) } else { Ok(()) };
+    let handed_over = handed_over.and_then(|()| scrub::check_mirrors(session, part));
     let restarted = handed_over.and_then(|()| {
         // A task may have started just before the drain.
         if !stops.end_tasks && keep_tasks::has_tasks(session, part)? {
@@ -182,10 +183,12 @@ fn await_rebuilds(session: &mut Session, part: &Part, degraded: u64) -> anyhow::
     let rack = session.config.rack((part.kind != PartKind::Controller).then_some(part.rack))?;
     let mut status = session.current(rack, false)?;
     parts::wait(|| {
-        let busy = status.racks.iter().find(|rack| rack.rebuilding_groups > 0 || rack.degraded_groups > degraded);
-        let Some(copied) = busy.map(|rack| crate::units::show_progress(rack.copied_bytes)) else { return Ok(None) };
+        if !status.racks.iter().any(|rack| rack.rebuilding_groups > 0 || rack.degraded_groups > degraded) {
+            return Ok(None);
+        }
+        let progress = parts::show_copying(&status);
         status = session.current(rack, false).unwrap_or_else(|_| status.clone());
-        Ok(Some(format!("rack {rack} is rebuilding; {copied} copied")))
+        Ok(Some(format!("rack {rack} is rebuilding; {progress}")))
     })?;
     Ok(status)
 }

@@ -18,7 +18,7 @@ pub enum Action {
     Choose {
         #[command(flatten)]
         copy: Copy,
-        /// Take only some of the volume's extents from that blade, although the others may be of another side
+        /// Take only some of the volume's extents from that blade, although the others may be of another side. Once some serve, any that no blade has start empty
         #[arg(long)]
         mix: bool,
     },
@@ -78,7 +78,8 @@ fn choose(global: &Global, Copy { name, blade }: Copy, may_mix: bool) -> anyhow:
         }
         bail!(
             "{blade} has no whole copy of {waiting} of the {extents} extents of volume {name}, so choose another blade. With \
-             --mix, that supplies only those extents, and the rack cannot tell whether they are of the same side; {cause}"
+             --mix, that supplies only those extents, and the rack cannot tell whether they are of the same side. If every \
+             blade is live and none has them, another choice with --mix starts them empty; {cause}"
         );
     }
     global.print(&volume, || {

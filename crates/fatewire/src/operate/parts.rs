@@ -4,12 +4,13 @@ use super::Session;
 use super::session::{find_part, is_in_rack};
 use super::table::some_of;
 use crate::cli::Global;
-use crate::units::show_size;
+use crate::units::{show_progress, show_size};
 use anyhow::{anyhow, bail};
 use fatewire_cluster::ready;
-use fatewire_control_state::status::{PartHealth, PartStatus, Role, Status, TaskHealth};
+use fatewire_control_state::status::{PartHealth, PartStatus, RackStatus, Role, Status, TaskHealth};
 use fatewire_wire::RackId;
 use fatewire_wire::command::Command;
+use fatewire_wire::switch::FlawKind;
 use fatewire_wire::view::PartKind;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -85,10 +86,13 @@ pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Unmet>) -> anyhow::R
 fn wait_on(
     session: &mut Session,
     rack: RackId,
-    lack: impl Fn(&Status) -> anyhow::Result<ready::Unmet>,
+    mut lack: impl FnMut(&Status) -> anyhow::Result<ready::Unmet>,
 ) -> anyhow::Result<()> {
     wait(|| session.current(rack, false).map_or_else(|error| Ok(Some(error.to_string())), |status| lack(&status)))
 }
+
+/// A drain fails once pages that cannot be read have held it up for this long. The switch tries them every two seconds.
+const UNREADABLE_MAX: Duration = Duration::from_secs(5);
 
 /// The most tasks that `drain` names, except in JSON.
 const NAMES_MAX: usize = 20;
@@ -108,10 +112,15 @@ fn racks_of(session: &mut Session, part: &str) -> anyhow::Result<Vec<RackId>> {
     }
 }
 
+/// Says how far the rack has come with its copies.
+pub fn show_copying(status: &Status) -> String {
+    let sum = |bytes: fn(&RackStatus) -> u64| show_progress(status.racks.iter().map(bytes).sum());
+    format!("{} copied, {} checked", sum(|rack| rack.copied_bytes), sum(|rack| rack.checked_bytes))
+}
+
 /// Describes the data or role that a draining part still has, or returns `None` once it has none.
 fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Unmet> {
     let part = find_part(status, name)?;
-    let copied: u64 = status.racks.iter().map(|rack| rack.copied_bytes).sum();
     Ok(match part.role {
         Some(Role::Active) => Some(format!("{name} is still the active switch")),
         Some(Role::Leader) if status.parts.iter().any(|other| other.role == Some(Role::Follower) && !other.drained) => {
@@ -120,11 +129,9 @@ fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Unmet> {
         _ if part.kind == PartKind::Switch && !status.racks.iter().all(|rack| rack.serving) => {
             Some("the other switch is taking over".to_owned())
         }
-        _ if part.groups > 0 => Some(format!(
-            "{name} still holds {}; {} copied",
-            show_size(part.placed_bytes),
-            crate::units::show_progress(copied)
-        )),
+        _ if part.groups > 0 => {
+            Some(format!("{name} still holds {}; {}", show_size(part.placed_bytes), show_copying(status)))
+        }
         _ => None,
     })
 }
@@ -162,12 +169,22 @@ fn drain_by(session: &mut Session, part: &str, wait: bool, order: fn(String) -> 
         }
         session.commit(rack, order(part.to_owned()))?;
         if wait {
+            let mut held_since = None;
             wait_on(session, rack, |status| {
                 // A memory blade's death also leaves it with nothing, but has moved nothing.
                 let now = find_part(status, part)?;
                 let has_died = epoch.is_some_and(|epoch| now.epoch != epoch || now.state == PartHealth::Dead);
                 if now.kind == PartKind::Memory && has_died {
                     bail!("{part} died before it was drained; `fatewire events` shows what that cost");
+                }
+                let mut flaws = status.racks.iter().flat_map(|rack| &rack.flaws);
+                let flaw = flaws.find(|it| it.kind == FlawKind::HoldsMove && it.blades.contains(&now.name));
+                held_since = flaw.map(|_| held_since.unwrap_or_else(Instant::now));
+                if let Some(flaw) = flaw.filter(|_| held_since.is_some_and(|it| it.elapsed() > UNREADABLE_MAX)) {
+                    bail!(
+                        "{part} cannot be drained yet: {}; repair the disks, or overwrite, trim or delete those pages",
+                        flaw.cause
+                    );
                 }
                 still_holds(status, part)
             })?;

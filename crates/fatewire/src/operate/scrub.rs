@@ -4,9 +4,11 @@ use super::Session;
 use super::table::{sections, table};
 use crate::cli::{Global, complain};
 use anyhow::bail;
-use fatewire_control_state::status::{Role, Status};
+use fatewire_config::Part;
+use fatewire_control_state::status::{PartHealth, PartStatus, Role, Status};
 use fatewire_net::{Connection, LinkError};
 use fatewire_wire::switch::{Answer, Question, Scrubbed};
+use fatewire_wire::view::PartKind;
 use fatewire_wire::{Epoch, GroupId, PartId, RackId};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -29,12 +31,14 @@ struct Report {
     pages: u64,
     differing: u64,
     repaired: u64,
-    /// Corrupt pages that a full disk has no room to rewrite.
+    /// Corrupt pages that a full or bad disk has not taken again.
     unrepaired: u64,
     /// Groups that could not be read to their end.
     unread: u64,
     /// Groups with one copy, which has nothing to be compared with.
     single: u64,
+    /// The blades that had copies, and have died during the scrub.
+    failed_blades: Vec<String>,
     findings: Vec<Finding>,
 }
 
@@ -52,11 +56,12 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
     let mut asked = Vec::new();
     for rack in session.racks.clone() {
         let status = session.known(rack, true)?;
-        asked.push((rack, session.ask_switch(&status, Question::Scrub)?, active_switch(&status), owners(&status)));
+        asked.push((rack, session.ask_switch(&status, Question::Scrub)?, status));
     }
     let mut report = Report::default();
-    for (rack, link, switch, owners) in asked {
-        for result in results(&mut session, rack, switch, link)? {
+    for (rack, link, before) in asked {
+        let owners = owners(&before);
+        for result in results(&mut session, rack, active_switch(&before), link)? {
             report.groups += 1;
             report.pages += result.pages;
             report.differing += result.differing;
@@ -69,9 +74,40 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
                 report.findings.push(Finding { rack, of, result });
             }
         }
+        report.failed_blades.extend(failed_blades(&before, &session.known(rack, false)?));
     }
     global.print(&report, || show(&report))?;
-    Ok(if report.differing + report.unrepaired + report.unread == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let is_sound = report.differing + report.unrepaired + report.unread == 0 && report.failed_blades.is_empty();
+    Ok(if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Fails unless the copies on disks that would remain without `blade` can be read whole. It repairs what it can.
+pub fn check_mirrors(session: &mut Session, blade: &Part) -> anyhow::Result<()> {
+    if !matches!(blade.kind, PartKind::Memory | PartKind::Storage) {
+        return Ok(());
+    }
+    let status = session.current(blade.rack, false)?;
+    let holder = status.parts.iter().find(|it| it.name == blade.name && it.groups > 0 && it.state != PartHealth::Dead);
+    let Some(holder) = holder else { return Ok(()) };
+    let link = session.ask_switch(&status, Question::ScrubMirrorsOf(holder.id))?;
+    let results = results(session, blade.rack, active_switch(&status), link)?;
+    let Some(bad) = results.iter().find(|it| it.copies == 0 || it.differing + it.unrepaired > 0) else { return Ok(()) };
+    let owner = owners(&session.current(blade.rack, true)?).remove(&bad.group);
+    bail!(
+        "{} may have the only good copy of {}, because another cannot be read whole; `fatewire status` and `fatewire scrub` show \
+         more. Replace that copy first, or add --force",
+        blade.name,
+        owner.unwrap_or_else(|| format!("mirror group {}", bad.group))
+    )
+}
+
+/// The blades with copies that were live `before`, and have not stayed so.
+fn failed_blades(before: &Status, after: &Status) -> Vec<String> {
+    let holders = before.parts.iter().filter(|it| it.groups > 0 && it.state == PartHealth::Live);
+    let has_failed = |old: &&PartStatus| {
+        after.parts.iter().any(|it| it.name == old.name && (it.epoch != old.epoch || it.state == PartHealth::Dead))
+    };
+    holders.filter(has_failed).map(|it| it.name.clone()).collect()
 }
 
 fn owners(status: &Status) -> BTreeMap<GroupId, String> {
@@ -109,12 +145,12 @@ fn results(
 }
 
 fn show(report: &Report) -> String {
-    let Report { groups, pages, differing, repaired, unrepaired, unread, single, findings } = report;
+    let Report { groups, pages, differing, repaired, unrepaired, unread, single, failed_blades, findings } = report;
     let row = |Finding { rack, of, result }: &Finding| {
         let found = match result.copies {
             0 => "could not be read to its end".to_owned(),
             _ if result.unrepaired > 0 => format!(
-                "pages that differ: {}; repaired: {}; not repaired, since a disk is full: {}",
+                "pages that differ: {}; repaired: {}; not repaired, since a disk is full or bad: {}",
                 result.differing, result.repaired, result.unrepaired
             ),
             _ => format!("pages that differ: {}; repaired: {}", result.differing, result.repaired),
@@ -128,6 +164,9 @@ fn show(report: &Report) -> String {
         if *count > 0 {
             summary += &format!("; {what}: {count}");
         }
+    }
+    if !failed_blades.is_empty() {
+        summary += &format!("; not read, since they died meanwhile: {}", failed_blades.join(", "));
     }
     sections([table("OF,RACK,GROUP,FOUND", findings.iter().map(row)), summary])
 }

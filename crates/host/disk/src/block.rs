@@ -63,6 +63,11 @@ impl Link {
         Some(u64::from(high) << 32 | u64::from(self.sum.get()))
     }
 
+    /// Whether [`Self::lost_with_leaf`] made it.
+    pub fn is_lost_with_leaf(self) -> bool {
+        self.unchanged_since().is_some()
+    }
+
     /// The checksum of the image that the page should hold, if it is known.
     pub fn sum(self) -> Option<u32> {
         (self != Self::HOLE && self != Self::LOST && self.unchanged_since().is_none()).then_some(self.sum.get())

@@ -7,7 +7,7 @@
 use crate::blob::Blob;
 use crate::block::{JOURNAL_BLOCKS, PIECE_BYTES, read_twinned, write_twinned};
 use crate::families::Families;
-use crate::index::{Directory, Index};
+use crate::index::{Buried, Directory, Index};
 use crate::metadata::Metadata;
 use crate::missed::{Absences, Missed};
 use crate::pedigrees::Pedigrees;
@@ -60,6 +60,8 @@ struct NumberedSection {
     families: Option<Vec<Vec<GroupId>>>,
     #[n(280)]
     absences: Option<Absences>,
+    #[n(4100)]
+    buried: Option<Buried>,
 }
 
 /// What a checkpoint holds.
@@ -116,6 +118,7 @@ impl Anchor {
         let last = if last.is_empty() { NumberedSection::default() } else { numbered(&last)? };
         directory.set_last_changes(last.last_changes);
         directory.families = Families::new(last.families.unwrap_or_default());
+        directory.buried = last.buried.unwrap_or_default();
         metadata.load_tables(medium)?;
         space.set_root(&slots);
         let missed = Missed::new(last.absences.unwrap_or_default());
@@ -143,6 +146,7 @@ impl Anchor {
             pedigrees: pedigrees.blobs(),
             last_changes: directory.last_changes(),
             absences,
+            buried: Some(directory.buried.clone()).filter(|buried| !buried.is_empty()),
         };
         let root =
             postcard::to_stdvec(&(directory, space.settled(), metadata, directory.twins(), stored::encode(&last)))

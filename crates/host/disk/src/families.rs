@@ -57,6 +57,13 @@ impl Families {
         self.unshared.clear();
     }
 
+    /// Puts `heir`, which takes some leaves of `source` over, last in that one's family, if it has one.
+    pub fn adopt(&mut self, source: GroupId, heir: GroupId) {
+        if let Some(family) = self.of.get(&source).filter(|_| !self.of.contains_key(&heir)) {
+            self.put([&family[..], &[heir]].concat());
+        }
+    }
+
     /// Forgets a replica that has no pages left.
     pub fn remove(&mut self, group: GroupId) {
         self.put(self.relatives(group).collect());

@@ -3,6 +3,11 @@
 //! The index has two levels. The upper one, the [`Directory`], is always in memory, and takes about 30 bytes for each
 //! leaf. A leaf covers 2 MiB of a replica and fills one slot. It is in memory only while it is changed or recently
 //! used. A second slot holds its *twin*, because no page of a lost leaf can be recognised on another disk.
+//!
+//! A leaf that cannot be read when it must change is *buried*. It keeps its slots, and a new leaf in which every page is lost takes the
+//! change. Once the disk reads the buried leaf again, that supplies the pages which are still lost.
+
+mod trash;
 
 use crate::blob::Blob;
 use crate::block::Link;
@@ -47,7 +52,13 @@ pub struct Directory {
     /// The replicas whose leaves and pages may be in the same slots.
     #[serde(skip)]
     pub families: Families,
+    /// The leaves that lie buried under each one, oldest first.
+    #[serde(skip)]
+    pub buried: Buried,
 }
+
+/// Each buried leaf has its slot, its checksum and the slot of its twin.
+pub type Buried = BTreeMap<LeafId, Vec<(u32, u32, u32)>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct StoredLeaf {
@@ -64,6 +75,10 @@ struct StoredLeaf {
 impl StoredLeaf {
     fn is_dirty(self) -> bool {
         self.link == Link::HOLE
+    }
+
+    fn of_buried((slot, sum, twin): (u32, u32, u32)) -> Self {
+        Self { link: (slot, sum).into(), twin, last_change: 0 }
     }
 
     /// Each slot that holds the leaf, with the link to it.
@@ -122,6 +137,10 @@ pub struct Index {
     /// How many entries of `dirty` only repeat another, because one replica is a clone of the other.
     repeats: usize,
     clean: LruCache<LeafId, Arc<Leaf>>,
+    /// The leaves that have been buried since their replica last asked.
+    newly_buried: BTreeSet<LeafId>,
+    /// The replica that last put a leaf in the [trash], and the bin that took it.
+    last_bin: Option<(GroupId, GroupId)>,
 }
 
 impl Index {
@@ -136,6 +155,8 @@ impl Index {
             dirty: BTreeMap::new(),
             repeats: 0,
             clean: LruCache::sparse(cached_leaves),
+            newly_buried: BTreeSet::new(),
+            last_bin: None,
         }
     }
 
@@ -148,6 +169,7 @@ impl Index {
     /// the root.
     pub fn checkpoint_slots(&self) -> u64 {
         let root_entries = self.directory.leaves.len()
+            + self.directory.buried.values().map(Vec::len).sum::<usize>()
             + self.metadata.root_entries()
             + self.pedigrees.root_entries()
             + self.directory.families.members().len();
@@ -179,12 +201,37 @@ impl Index {
         Ok(leaf.map_or(Link::HOLE, |leaf| leaf[(page % LEAF_PAGES) as usize]))
     }
 
-    /// Drops a page's leaf from the cache if it could not be loaded, because the device may read it by now.
-    pub fn retry_lost_leaf(&mut self, group: GroupId, page: u32) {
+    /// Tries again to load a page's leaf, and those buried under it, because the device may read them by now.
+    pub fn retry_lost_leaf(&mut self, medium: &impl Medium, group: GroupId, page: u32) -> io::Result<()> {
         let id = (group, page / LEAF_PAGES);
         if self.clean.peek(&id).is_some_and(|leaf| is_lost(leaf)) {
             self.clean.pop(&id);
         }
+        while let Some(below) = self.directory.buried.get(&id).and_then(|it| it.last().copied())
+            && self.space.make_room(medium, self.checkpoint_slots() + 2) >= Some(OVERWRITE_FLOOR)
+            && let below = StoredLeaf::of_buried(below)
+            && let Some(old) = read_leaf(medium, id, below)?
+        {
+            self.fill(medium, id, 0..0, Link::HOLE, 0)?;
+            let buried = self.directory.buried.get_mut(&id);
+            // The leaf on top may just have been buried too, or have had no lost page left.
+            if buried.and_then(|it| it.pop_if(|last| last.0 == below.link.slot().unwrap_or(0))).is_none() {
+                break;
+            }
+            self.directory.buried.retain(|_, buried| !buried.is_empty());
+            // The images that have been replaced meanwhile are leaked, since a relative may have freed them already.
+            for (link, old) in self.change(id).iter_mut().zip(old.iter()).filter(|it| it.0.is_lost_with_leaf()) {
+                *link = *old;
+            }
+            self.retire_leaf(id, below);
+        }
+        Ok(())
+    }
+
+    /// Takes the pages of the leaves of `group` that have been buried since the last call.
+    pub fn take_buried(&mut self, group: GroupId) -> Vec<Range<u32>> {
+        let leaves = self.newly_buried.extract_if(leaves_of(group), |_| true);
+        leaves.map(|(_, number)| number * LEAF_PAGES..(number + 1) * LEAF_PAGES).collect()
     }
 
     /// The first page from `page` on that is not a hole.
@@ -200,29 +247,25 @@ impl Index {
         Ok(None)
     }
 
-    /// Checks the stored leaves of these ascending pages on the device. One that lacks two good copies counts as changed
-    /// if the disk has room, so that the next checkpoint writes it again.
-    pub fn check_leaves(&mut self, medium: &impl Medium, group: GroupId, pages: &[u32]) -> io::Result<()> {
-        let mut image = [[0; PAGE_SIZE]];
-        for pages in pages.chunk_by(|one, next| one / LEAF_PAGES == next / LEAF_PAGES) {
-            let id = (group, pages[0] / LEAF_PAGES);
-            let Some(&stored) = self.directory.leaves.get(&id).filter(|it| !it.is_dirty()) else { continue };
-            let mut good = 0;
-            for (slot, link) in stored.copies() {
-                medium.read_device(slot, &mut image)?;
-                good += usize::from(link.matches(&image[0]));
+    /// Checks a page's stored leaf on the device. One that lacks two good copies counts as changed if the disk has room, so that
+    /// the next checkpoint writes it again.
+    pub fn check_leaf(&mut self, medium: &impl Medium, group: GroupId, page: u32) -> io::Result<()> {
+        let (id, mut image, mut good) = ((group, page / LEAF_PAGES), [[0; PAGE_SIZE]], 0);
+        self.retry_lost_leaf(medium, group, page)?;
+        let Some(&stored) = self.directory.leaves.get(&id).filter(|it| !it.is_dirty()) else { return Ok(()) };
+        for (slot, link) in stored.copies() {
+            medium.read_device(slot, &mut image)?;
+            good += usize::from(link.matches(&image[0]));
+        }
+        // A leaf that is cached as lost has nothing to save, and the device may yet read it again.
+        if good < 2
+            && self.leaf(medium, id)?.is_some_and(|leaf| !is_lost(leaf))
+            && self.space.make_room(medium, self.checkpoint_slots() + 2) >= Some(OVERWRITE_FLOOR)
+        {
+            if good < stored.copies().count() {
+                tracing::warn!(%group, first_page = id.1 * LEAF_PAGES, "rewriting a damaged index leaf");
             }
-            self.retry_lost_leaf(group, pages[0]);
-            // A leaf that is cached as lost has nothing to save, and the device may yet read it again.
-            if good < 2
-                && self.leaf(medium, id)?.is_some_and(|leaf| !is_lost(leaf))
-                && self.space.make_room(medium, self.checkpoint_slots() + 2) >= Some(OVERWRITE_FLOOR)
-            {
-                if good < stored.copies().count() {
-                    tracing::warn!(%group, first_page = id.1 * LEAF_PAGES, "rewriting a damaged index leaf");
-                }
-                self.fill(medium, id, 0..0, Link::HOLE, 0)?;
-            }
+            self.fill(medium, id, 0..0, Link::HOLE, 0)?;
         }
         Ok(())
     }
@@ -239,6 +282,11 @@ impl Index {
         self.metadata.set_clean_shutdowns(group, &[]);
         for change in &record.changes {
             match change {
+                // No copy could read the page, and this one's disk may yet.
+                Change::Put(page, link)
+                    if link.slot().is_none()
+                        && link.sum().is_some()
+                        && self.find(medium, group, *page)?.sum() == link.sum() => {}
                 Change::Put(page, link) => {
                     if let Some(slot) = link.slot() {
                         self.space.claim(slot);
@@ -333,13 +381,35 @@ impl Index {
         let changed = self.dirty.range(leaves_of(source)).map(|(id, leaf)| ((clone, id.1), leaf.clone()));
         self.dirty.extend(Vec::from_iter(changed));
         self.repeats += self.dirty.range(leaves_of(clone)).count();
+        let buried = self.directory.buried.range(leaves_of(source)).map(|(id, it)| ((clone, id.1), it.clone()));
+        self.directory.buried.extend(Vec::from_iter(buried));
         self.directory.families.add(source, clone);
+        // A bin must not take leaves from two families.
+        self.last_bin = None;
     }
 
     /// Whether a relative has this very leaf, and so all its pages too.
     fn is_shared(&self, (group, number): LeafId, stored: StoredLeaf) -> bool {
         let has_it = |relative| self.directory.leaves.get(&(relative, number)).is_some_and(|it| it.link == stored.link);
         !stored.is_dirty() && self.directory.families.relatives(group).any(has_it)
+    }
+
+    /// Retires a stored leaf's own slots, unless a relative has it too, even buried.
+    fn retire_leaf(&mut self, id: LeafId, stored: StoredLeaf) {
+        let has_it = |relative| {
+            let mut buried = self.directory.buried.get(&(relative, id.1)).into_iter().flatten();
+            buried.any(|it| StoredLeaf::of_buried(*it).link == stored.link)
+        };
+        if !self.is_shared(id, stored) && !self.directory.families.relatives(id.0).any(has_it) {
+            stored.copies().for_each(|(slot, _)| self.space.retire(slot));
+        }
+    }
+
+    /// A dirty leaf, which from now on is its replica's own.
+    fn change(&mut self, id: LeafId) -> &mut Leaf {
+        let leaf = self.dirty.get_mut(&id).expect("the directory lists it as dirty");
+        self.repeats -= usize::from(Arc::strong_count(leaf) > 1);
+        Arc::make_mut(leaf)
     }
 
     /// Retires the slots that a leaf had at these places, except those that a relative has too, or may have.
@@ -362,8 +432,7 @@ impl Index {
             if self.directory.leaves.get(&(relative, number)).is_some_and(is_new)
                 && let Some(leaf) = self.leaf(medium, (relative, number))?
             {
-                let is_lost = is_lost(leaf);
-                slots.retain(|(place, slot)| !is_lost && leaf[*place].slot() != Some(*slot));
+                slots.retain(|(place, slot)| !leaf[*place].is_lost_with_leaf() && leaf[*place].slot() != Some(*slot));
             }
         }
         slots.into_iter().for_each(|(_, slot)| self.space.retire(slot));
@@ -379,23 +448,34 @@ impl Index {
             None => Ok(None),
             Some(stored) if stored.is_dirty() => Ok(Some(&self.dirty[&id])),
             Some(&stored) => {
-                Ok(Some(self.clean.try_get_or_insert(id, || load_leaf(medium, id, stored, &self.missed))?))
+                let lost = || lost_leaf(id, stored, &self.missed);
+                let load = || read_leaf(medium, id, stored).map(|leaf| leaf.unwrap_or_else(lost));
+                Ok(Some(self.clean.try_get_or_insert(id, load)?))
             }
         }
     }
 
     fn discard(&mut self, medium: &impl Medium, group: GroupId, mut pages: Range<u32>, seq: u64) -> io::Result<()> {
+        let mut reads = 0;
         while let Some(number) = self.next_leaf(group, pages.start) {
             let within = pages.start.max(number * LEAF_PAGES)..pages.end.min((number + 1) * LEAF_PAGES);
             if within.is_empty() {
                 break;
             }
             pages.start = within.end;
-            let id = (group, number);
+            let (id, is_whole) = ((group, number), within.len() == LEAF_PAGES as usize);
             let stored = *self.directory.leaves.get(&id).expect("it was just found");
-            if within.len() == LEAF_PAGES as usize && self.is_shared(id, stored) {
+            let is_shared = is_whole && self.is_shared(id, stored);
+            if is_whole && !is_shared {
+                reads += 1 + self.directory.families.relatives(group).count();
+            }
+            if is_shared || is_whole && reads > trash::READS_IN_LINE_MAX && !trash::is_bin(group) {
                 self.missed.note(LeafChange { leaf: id, pages: within, seq, previous: Some(stored.last_change) });
+                if !is_shared {
+                    self.throw_away(id, stored);
+                }
                 self.directory.leaves.remove(&id);
+                self.directory.buried.remove(&id);
                 self.clean.pop(&id);
                 continue;
             }
@@ -413,16 +493,7 @@ impl Index {
         let last_change = self.directory.leaves.get(&id).map_or(seq, |stored| stored.last_change.max(seq));
         let stored = self.directory.leaves.insert(id, StoredLeaf { link: Link::HOLE, twin: 0, last_change });
         if !stored.is_some_and(StoredLeaf::is_dirty) {
-            let leaf = match stored {
-                Some(stored) => {
-                    let cached = self.clean.pop(&id).filter(|leaf| !is_lost(leaf));
-                    cached.map_or_else(|| load_leaf(medium, id, stored, &self.missed), Ok)?
-                }
-                None => Arc::new([Link::HOLE; _]),
-            };
-            for (slot, _) in stored.filter(|it| !self.is_shared(id, *it)).into_iter().flat_map(StoredLeaf::copies) {
-                self.space.retire(slot);
-            }
+            let leaf = stored.map_or_else(|| Ok(Arc::new([Link::HOLE; _])), |it| self.take_leaf(medium, id, it))?;
             self.dirty.insert(id, leaf);
         }
         if !pages.is_empty() {
@@ -435,11 +506,27 @@ impl Index {
         }
         let mut replaced = Vec::new();
         for place in pages.map(|page| (page % LEAF_PAGES) as usize) {
-            let leaf = self.dirty.get_mut(&id).expect("the directory lists it as dirty");
-            self.repeats -= usize::from(Arc::strong_count(leaf) > 1);
-            replaced.extend(std::mem::replace(&mut Arc::make_mut(leaf)[place], link).slot().map(|slot| (place, slot)));
+            replaced.extend(std::mem::replace(&mut self.change(id)[place], link).slot().map(|slot| (place, slot)));
+        }
+        // Buried leaves that have nothing left to supply are leaked, with their pages.
+        if self.directory.buried.contains_key(&id) && !self.dirty[&id].iter().any(|link| link.is_lost_with_leaf()) {
+            self.directory.buried.remove(&id);
+            self.newly_buried.remove(&id);
         }
         self.release(medium, id, replaced)
+    }
+
+    /// Loads a stored leaf that is about to change, and retires it. If it cannot be read, it is buried instead.
+    fn take_leaf(&mut self, medium: &impl Medium, id: LeafId, stored: StoredLeaf) -> io::Result<Arc<Leaf>> {
+        let cached = self.clean.pop(&id).filter(|leaf| !is_lost(leaf));
+        if let Some(leaf) = cached.map_or_else(|| read_leaf(medium, id, stored), |leaf| Ok(Some(leaf)))? {
+            self.retire_leaf(id, stored);
+            return Ok(leaf);
+        }
+        let (slot, sum) = stored.link.into();
+        self.directory.buried.entry(id).or_default().push((slot, sum, stored.twin));
+        self.newly_buried.insert(id);
+        Ok(lost_leaf(id, stored, &self.missed))
     }
 }
 
@@ -451,20 +538,19 @@ fn is_lost(leaf: &Leaf) -> bool {
     leaf.iter().all(|link| *link != Link::HOLE && link.sum().is_none())
 }
 
-/// Reads a leaf. If its twin is damaged too, all its pages become corrupt, because any of them may have held data.
-/// The slots of those pages are leaked.
-fn load_leaf(
-    medium: &impl Medium,
-    (group, number): LeafId,
-    stored: StoredLeaf,
-    missed: &Missed,
-) -> io::Result<Arc<Leaf>> {
+/// What stands for a leaf that cannot be read. All its pages are corrupt, because any of them may hold data.
+fn lost_leaf(id: LeafId, stored: StoredLeaf, missed: &Missed) -> Arc<Leaf> {
+    Arc::new(missed.ages(id, stored.last_change).map(Link::lost_with_leaf))
+}
+
+/// Reads a leaf, unless its twin is damaged too.
+fn read_leaf(medium: &impl Medium, (group, number): LeafId, stored: StoredLeaf) -> io::Result<Option<Arc<Leaf>>> {
     let mut leaf: Leaf = [Link::HOLE; _];
     for (slot, link) in stored.copies() {
         if link.load(medium, transmute_mut!(&mut leaf))? {
-            return Ok(Arc::new(leaf));
+            return Ok(Some(Arc::new(leaf)));
         }
         tracing::warn!(%group, first_page = number * LEAF_PAGES, slot, "a copy of an index leaf fails its checksum");
     }
-    Ok(Arc::new(missed.ages((group, number), stored.last_change).map(Link::lost_with_leaf)))
+    Ok(None)
 }

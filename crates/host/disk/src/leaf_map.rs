@@ -29,6 +29,11 @@ impl<T: Clone> LeafMap<T> {
         self.replicas.get(&group).map_or(0, |leaves| leaves.len())
     }
 
+    /// The highest replica that has a leaf.
+    pub fn last_replica(&self) -> Option<GroupId> {
+        self.replicas.keys().next_back().copied()
+    }
+
     pub fn get(&self, (group, number): &LeafId) -> Option<&T> {
         self.replicas.get(group)?.get(number)
     }

@@ -42,6 +42,9 @@ const PROBE_BLOCKS: u32 = 3;
 /// The room that is left for the disk's other files, such as the controller's logs. A small disk leaves an eighth.
 const OTHERS_BYTES: u64 = 64 << 20;
 
+/// The room that new copies leave for the volumes which a disk serves already. A small disk keeps an eighth.
+const SERVICE_RESERVE_BYTES: u64 = 1 << 30;
+
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
     /// How many whole blocks there are.
@@ -84,6 +87,11 @@ pub trait Medium: Send + Sync + 'static {
     /// How many more blocks the store may take, or `u64::MAX` if the file system does not say. Some room is left for other
     /// files.
     fn available(&self) -> u64;
+
+    /// How many of the available blocks new copies must leave.
+    fn service_reserve(&self) -> u64 {
+        0
+    }
 
     /// Returns the disk space of blocks whose contents are no longer needed.
     fn punch(&self, blocks: Range<u32>) -> io::Result<()>;
@@ -397,6 +405,11 @@ impl Medium for FileMedium {
             let [free, size] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
             free.saturating_sub(OTHERS_BYTES.min(size / 8)) / PAGE_SIZE as u64
         })
+    }
+
+    fn service_reserve(&self) -> u64 {
+        let size = fstatvfs(&self.cached).map_or(0, |disk| disk.f_blocks.saturating_mul(disk.f_frsize));
+        SERVICE_RESERVE_BYTES.min(size / 8) / PAGE_SIZE as u64
     }
 
     fn allocated(&self) -> io::Result<Option<RoaringBitmap>> {

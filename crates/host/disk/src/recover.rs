@@ -43,7 +43,8 @@ pub fn recover(medium: &impl Medium, sealed: u64, limits: &Limits) -> Result<(An
     let truncated = reached > 0 && medium.blocks()? < u64::from(index.space.end());
     let mut damaged = index.metadata.take_damaged();
     damaged.extend(index.pedigrees.damaged());
-    if medium.has_bad_blocks() && (reached == 0 || reached < durable || !damaged.is_empty()) {
+    // Without the seal, a batch that the disk could not read may have been synced.
+    if medium.has_bad_blocks() && (reached == 0 || sealed == 0 || reached < durable || !damaged.is_empty()) {
         return Err(Error::Damaged);
     }
     if reached < durable || truncated {

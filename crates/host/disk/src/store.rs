@@ -3,7 +3,7 @@
 use crate::blob::Blob;
 use crate::block::{JOURNAL_BLOCKS, Link};
 use crate::checkpoint::Anchor;
-use crate::index::Index;
+use crate::index::{Index, LEAF_PAGES};
 use crate::journal::{Change, Journal, NumberedChange, Record};
 use crate::metadata::StoredTable;
 use crate::migrate::import_shutdown_file;
@@ -23,9 +23,13 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 /// Reads of this many consecutive slots are taken for part of a scan.
 const SCAN_PAGES_MIN: usize = 16;
+
+/// A step of upkeep begins no further read once it has taken this long, because requests wait meanwhile.
+const STEP_TIME: Duration = Duration::from_millis(20);
 
 /// The limits on the store's memory, on its wasted disk space, and on the time that recovery takes.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +75,10 @@ pub struct DiskPages<M = FileMedium> {
     /// This replica is durable once `State::durable` has reached this count.
     needs: u64,
     image: Box<Page>,
+    /// The pages of the leaves that commits could not read.
+    lacking: Vec<Range<u32>>,
+    /// The first page of the last uncached read.
+    last_uncached: Option<u32>,
 }
 
 #[derive(Debug)]
@@ -179,8 +187,13 @@ impl<M: Medium> Shared<M> {
     }
 
     /// Applies and journals one commit. A `position` of `None` removes the replica. Returns the number of commits so
-    /// far.
-    fn commit(&self, group: GroupId, edits: &[Edit<'_>], position: Option<Position>) -> Result<u64, StoreError> {
+    /// far, and the pages of any leaves that could not be read.
+    fn commit(
+        &self,
+        group: GroupId,
+        edits: &[Edit<'_>],
+        position: Option<Position>,
+    ) -> Result<(u64, Vec<Range<u32>>), StoreError> {
         let mut state = self.lock()?;
         // A checkpoint releases the lock, and another lane may take the room that it frees, so everything is checked
         // again after each.
@@ -189,7 +202,12 @@ impl<M: Medium> Shared<M> {
             if fits & state.journal.make_room(&self.medium) && !self.needs_checkpoint(&state) {
                 break;
             }
-            if state.journal.blocks() == 0 && state.index.metadata.pending_slots() == 0 {
+            if !fits && state.index.has_trash() {
+                self.attempt(&mut state, |state| Ok(state.index.empty_trash(&self.medium, || true)?))?;
+            } else if state.journal.blocks() == 0
+                && state.index.metadata.pending_slots() == 0
+                && state.index.space.retired() == 0
+            {
                 // A checkpoint would free nothing. A removal only shrinks the next one, so it goes ahead.
                 let may_commit = fits || position.is_none();
                 self.attempt(&mut state, |state| if may_commit { Ok(()) } else { Err(state.index.space.shortage()) })?;
@@ -205,10 +223,11 @@ impl<M: Medium> Shared<M> {
             state.committed += 1;
             Ok(state.committed)
         })?;
+        let lacking = state.index.take_buried(group);
         if state.unsynced_pages > self.limits.unsynced_pages {
             drop(self.sync(state, committed)?);
         }
-        Ok(committed)
+        Ok((committed, lacking))
     }
 
     fn stage(&self, state: &mut State, edit: &Edit<'_>) -> Result<Change, Error> {
@@ -310,7 +329,8 @@ impl<M: Medium> Store for DiskStore<M> {
         let state = self.shared.lock()?;
         let position = state.index.directory.positions.get(&group).copied().unwrap_or_default();
         let image = Box::new([0; PAGE_SIZE]);
-        Ok(DiskPages { shared: self.shared.clone(), group, pages, position, needs: state.committed, image })
+        let (shared, needs) = (self.shared.clone(), state.committed);
+        Ok(DiskPages { shared, group, pages, position, needs, image, lacking: Vec::new(), last_uncached: None })
     }
 
     fn remove(&self, group: GroupId) -> Result<(), StoreError> {
@@ -321,7 +341,25 @@ impl<M: Medium> Store for DiskStore<M> {
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {
-        self.shared.checkpoint(self.shared.lock()?).map(drop)
+        let Self { shared, .. } = self;
+        let mut state = shared.lock()?;
+        shared.attempt(&mut state, |state| Ok(state.index.empty_trash(&shared.medium, || true)?))?;
+        shared.checkpoint(state).map(drop)
+    }
+
+    fn tidy(&self) -> Result<bool, StoreError> {
+        let Self { shared, .. } = self;
+        let (mut state, began) = (shared.lock()?, Instant::now());
+        if !state.index.has_trash() {
+            return Ok(false);
+        }
+        let has_time = || began.elapsed() < STEP_TIME;
+        shared.attempt(&mut state, |state| Ok(state.index.empty_trash(&shared.medium, has_time)?))?;
+        let has_more = state.index.has_trash();
+        if !has_more || shared.needs_checkpoint(&state) {
+            drop(shared.checkpoint(state)?);
+        }
+        Ok(has_more)
     }
 
     fn stamp(&self) -> Option<Stamp> {
@@ -348,6 +386,15 @@ impl<M: Medium> Store for DiskStore<M> {
         Some(Room { writes: writes.try_into().unwrap_or(usize::MAX), holds_zeros: index.space.is_allocated() })
     }
 
+    fn is_at_reserve(&self) -> bool {
+        let medium = &self.shared.medium;
+        let (available, reserve) = (medium.available(), medium.service_reserve());
+        self.shared.lock().is_ok_and(|mut state| {
+            let index = &mut state.index;
+            index.space.spare(medium, index.checkpoint_slots(), available) < reserve
+        })
+    }
+
     /// The next checkpoint may then have twice as much to write.
     fn can_clone(&self) -> bool {
         let available = self.shared.medium.available();
@@ -367,6 +414,8 @@ impl<M: Medium> Store for DiskStore<M> {
 }
 
 impl<M: Medium> Pages for DiskPages<M> {
+    const SPANS_PER_CHUNK_MAX: usize = 16;
+
     fn position(&self) -> Position {
         self.position
     }
@@ -404,7 +453,7 @@ impl<M: Medium> Pages for DiskPages<M> {
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
         let Self { shared, group, image, .. } = self;
         let link = shared.attempt(&mut *shared.lock()?, |State { index, .. }| {
-            index.retry_lost_leaf(*group, page);
+            index.retry_lost_leaf(&shared.medium, *group, page)?;
             Ok(index.find(&shared.medium, *group, page)?)
         })?;
         if link == Link::HOLE {
@@ -434,26 +483,43 @@ impl<M: Medium> Pages for DiskPages<M> {
         }
     }
 
+    fn expect_copying(&self, pages: &[u32]) {
+        self.expect_reads(pages.iter().copied());
+    }
+
     fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
-        let (shared, group) = (&self.shared, self.group);
-        let links: Vec<_> = shared.attempt(&mut *shared.lock()?, |State { index, .. }| {
-            shared.medium.check_in_place()?;
-            index.check_leaves(&shared.medium, group, pages)?;
-            pages.iter().map(|&page| Ok((page, index.find(&shared.medium, group, page)?))).collect()
-        })?;
-        let follows = |one: Link, next: Link| one.slot().is_some_and(|slot| next.slot() == Some(slot.wrapping_add(1)));
-        for run in links.chunk_by(|one, next| follows(one.1, next.1)) {
-            let mut images = vec![[0; PAGE_SIZE]; run.len()];
-            if let Some(Err(error)) = run[0].1.slot().map(|first| shared.medium.read_device(first, &mut images)) {
-                return shared.attempt(&mut *shared.lock()?, |_| Err(error.into()));
-            }
-            for (&(page, link), image) in run.iter().zip(&images) {
-                let content = match link {
-                    Link::HOLE => Content::Hole,
-                    _ if link.slot().is_some() && link.matches(image) => Content::Data(image),
-                    _ => Content::Corrupt(link.sum()),
-                };
-                found(page, content);
+        let (shared, group, began) = (&self.shared, self.group, Instant::now());
+        // A pass that goes on within a leaf has checked that already.
+        let last = std::mem::replace(&mut self.last_uncached, pages.first().copied());
+        let is_checked = |first: u32| last.is_some_and(|last| last < first && last / LEAF_PAGES == first / LEAF_PAGES);
+        shared.attempt(&mut *shared.lock()?, |_| Ok(shared.medium.check_in_place()?))?;
+        let mut left = pages.len();
+        for pages in pages.chunk_by(|one, next| one / LEAF_PAGES == next / LEAF_PAGES) {
+            let links: Vec<_> = shared.attempt(&mut *shared.lock()?, |State { index, .. }| {
+                if !is_checked(pages[0]) {
+                    index.check_leaf(&shared.medium, group, pages[0])?;
+                }
+                pages.iter().map(|&page| Ok((page, index.find(&shared.medium, group, page)?))).collect()
+            })?;
+            let follows =
+                |one: Link, next: Link| one.slot().is_some_and(|slot| next.slot() == Some(slot.wrapping_add(1)));
+            for run in links.chunk_by(|one, next| follows(one.1, next.1)) {
+                let mut images = vec![[0; PAGE_SIZE]; run.len()];
+                if let Some(Err(error)) = run[0].1.slot().map(|first| shared.medium.read_device(first, &mut images)) {
+                    return shared.attempt(&mut *shared.lock()?, |_| Err(error.into()));
+                }
+                for (&(page, link), image) in run.iter().zip(&images) {
+                    let content = match link {
+                        Link::HOLE => Content::Hole,
+                        _ if link.slot().is_some() && link.matches(image) => Content::Data(image),
+                        _ => Content::Corrupt(link.sum()),
+                    };
+                    found(page, content);
+                }
+                left -= run.len();
+                if left > 0 && run[0].1.slot().is_some() && began.elapsed() > STEP_TIME {
+                    return Ok(());
+                }
             }
         }
         // Recovery builds a changed leaf from its stored version, which may be damaged. So a pass over the replica ends
@@ -476,9 +542,15 @@ impl<M: Medium> Pages for DiskPages<M> {
     }
 
     fn commit(&mut self, edits: &[Edit<'_>], position: Position) -> Result<(), StoreError> {
-        self.needs = self.shared.commit(self.group, edits, Some(position))?;
+        let (needs, lacking) = self.shared.commit(self.group, edits, Some(position))?;
+        self.needs = needs;
+        self.lacking.extend(lacking);
         self.position = position;
         Ok(())
+    }
+
+    fn take_lacking(&mut self) -> Option<Range<u32>> {
+        self.lacking.pop()
     }
 
     fn sync(&mut self) -> Result<(), StoreError> {

@@ -104,3 +104,42 @@ fn a_clone_takes_no_room_and_the_last_user_of_a_slot_frees_it() {
     }
     assert!(disk.pages.blocks().unwrap() < before + 2 * u64::from(PAGES));
 }
+
+#[test]
+fn a_wide_discard_is_freed_in_steps_across_starts_and_spares_what_relatives_have() {
+    const LEAVES: u32 = 100;
+    let (disk, live) = (FakeDisk::default(), GroupId(0));
+    let fill = |store: &DiskStore<FakeFile>, byte, step| {
+        for leaf in (0..LEAVES).step_by(step) {
+            commit(
+                store,
+                live,
+                &[Edit::Write(leaf * 512, &[byte; _]), Edit::Write(leaf * 512 + u32::from(byte), &[1; _])],
+            )
+            .unwrap();
+        }
+    };
+    let store = disk.open(TINY).unwrap();
+    for round in 1..4 {
+        fill(&store, round, round.into());
+        commit(&store, GroupId(round.into()), &[Edit::Clone(live)]).unwrap();
+    }
+    fill(&store, 4, 1);
+    store.reclaim().unwrap();
+    drop(store);
+    let store = disk.open(TINY).unwrap();
+    let mut wanted = contents(&store);
+    wanted.remove(&GroupId(1));
+    wanted.get_mut(&live).unwrap().retain(|page, _| *page < 5);
+    store.remove(GroupId(1)).and_then(|()| commit(&store, live, &[Edit::Discard(5..u32::MAX)])).unwrap();
+    store.open(live, 1).unwrap().sync().unwrap();
+    drop(store);
+
+    let store = disk.open(TINY).unwrap();
+    assert!(store.sharing().len() > wanted.len(), "the replay has freed everything at once");
+    while store.tidy().unwrap() {}
+    assert_eq!(store.sharing(), Vec::from_iter(wanted.keys().copied()));
+    // These take every slot that has been freed.
+    (0..1000).for_each(|page| commit(&store, GroupId(9), &[Edit::Write(page, &[9; _])]).unwrap());
+    assert_eq!(contents(&store), wanted);
+}

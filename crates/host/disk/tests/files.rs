@@ -344,6 +344,61 @@ fn a_leaf_that_failed_to_load_once_is_read_again_for_a_read_a_write_or_a_scrub()
 }
 
 #[test]
+fn a_change_while_a_leaf_cannot_be_read_costs_no_other_page_in_the_copy_or_its_clone() {
+    for (restarts, changes_clone) in [(false, false), (true, false), (true, true)] {
+        let disk = FakeDisk::default();
+        let open = || {
+            let store = disk.open(TINY).unwrap();
+            [1, 2].map(|group| store.open(GroupId(group), 8).unwrap())
+        };
+        let [mut copy, mut clone] = open();
+        copy.commit(&[Edit::Write(0, &[1; _]), Edit::Write(1, &[2; _]), Edit::Write(2, &[3; _])], at(1)).unwrap();
+        clone.commit(&[Edit::Clone(GroupId(1))], at(1)).and_then(|()| clone.sync()).unwrap();
+        drop((copy, clone));
+        drop(open());
+        let (mut copies, link) = (open(), checksum(xxh3_64(&[1; PAGE_SIZE])).to_le_bytes());
+        let mut leaves = disk.pages.used_blocks();
+        leaves.retain(|block| {
+            let mut image = [0; _];
+            disk.pages.read(*block, &mut image).is_ok() && image[4..8] == link
+        });
+        let toggle = || leaves.iter().for_each(|block| disk.pages.damage(*block, |image| image[100] ^= 1));
+        toggle();
+        copies[0]
+            .commit(&[Edit::Write(1, &[4; _]), Edit::Discard(2..3)], at(2))
+            .and_then(|()| copies[0].sync())
+            .unwrap();
+        assert_eq!((copies[0].take_lacking(), copies[0].read(0)), (Some(0..512), Ok(Content::Corrupt(None))));
+        if restarts {
+            drop(copies);
+            drop(open());
+            copies = open();
+        }
+        toggle();
+        // The clone gives up the pages that the two shared, and reuses whatever that has freed.
+        for seq in (2..200).filter(|_| changes_clone) {
+            copies[1].commit(&[Edit::Write(0, &[9; _]), Edit::Write(1, &[9; _])], at(seq)).unwrap();
+        }
+        for (page, wanted) in
+            [Content::Data(&[1; _]), Content::Data(&[4; _]), Content::Hole, Content::Hole].iter().enumerate()
+        {
+            assert!(copies[0].read(page.try_into().unwrap()).unwrap() == *wanted, "page {page}");
+        }
+        assert!(copies[1].read(2) == Ok(Content::Data(&[3; _])));
+    }
+}
+
+#[test]
+fn a_page_that_no_mirror_could_read_keeps_an_image_that_has_its_checksum() {
+    let mut copy = FakeDisk::default().open(TINY).unwrap().open(GroupId(1), 8).unwrap();
+    let sum = Some(checksum(xxh3_64(&[1; PAGE_SIZE])));
+    copy.commit(&[Edit::Write(0, &[1; _]), Edit::Write(1, &[2; _])], at(1)).unwrap();
+    copy.commit(&[Edit::Poison(0, sum), Edit::Poison(1, sum)], at(1)).unwrap();
+    assert_eq!(copy.read(0), Ok(Content::Data(&[1; _])));
+    assert_eq!(copy.read(1), Ok(Content::Corrupt(sum)));
+}
+
+#[test]
 fn a_leaf_outlives_the_loss_of_either_of_its_blocks_even_under_a_write() {
     let disk = FakeDisk::default();
     let open = |disk: &FakeDisk| disk.open(TINY).unwrap().open(GroupId(1), 8).unwrap();

@@ -49,6 +49,21 @@ pub enum Likeness {
     Equal,
 }
 
+/// How far a choice has come in one extent of a volume, unless the extent is simply to follow it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
+pub enum ChoiceStep {
+    /// The switch is to say whether the blade has a copy, and to change nothing.
+    #[n(0)]
+    Asked,
+    /// The blade has one, and the extent waits for the others.
+    #[n(1)]
+    Possible,
+    /// The extent is to follow the choice, and to start empty if no blade has a copy.
+    #[n(2)]
+    MayStartEmpty,
+}
+
 /// What one blade has of an extent whose volume has forked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
@@ -124,6 +139,9 @@ pub enum GroupChange {
     /// A blade that is no member has a copy from an earlier release, which may have writes that the members lack.
     #[n(280)]
     SetAside(#[n(0)] Aside),
+    /// The answer to [`ChoiceStep::Asked`], if it is not `RejectChoice`.
+    #[n(4100)]
+    ChoiceIsPossible,
 }
 
 /// How [`explain_fork`] begins.

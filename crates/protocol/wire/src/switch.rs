@@ -192,6 +192,8 @@ pub enum Question {
     Touches,
     /// Asks the switch to compare the copies of every mirror group.
     Scrub,
+    /// Like `Scrub`, for the copies that would remain without this blade, in the groups where one of those is on a disk.
+    ScrubMirrorsOf(PartId),
 }
 
 /// A switch's answer.
@@ -222,6 +224,33 @@ pub struct Stall {
     pub is_explained: bool,
 }
 
+/// Pages of a mirror group that a copy has failed to read, also after a repair.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flaw {
+    /// The group.
+    pub group: GroupId,
+    /// Its members.
+    pub blades: Vec<PartId>,
+    /// What follows from it.
+    pub kind: FlawKind,
+    /// How many pages there are.
+    pub pages: u64,
+    /// The first of them, counted from the start of the extent.
+    pub first: u32,
+}
+
+/// What follows from a [`Flaw`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FlawKind {
+    /// Another member can read the pages, so they lack a copy.
+    Unrepaired,
+    /// No member can read them.
+    Unreadable,
+    /// The rebuild target lacks them, so the member that it would replace stays.
+    HoldsMove,
+}
+
 /// A switch's current state and statistics, which the controller's rows do not contain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
@@ -239,6 +268,8 @@ pub struct Health {
     pub held: Vec<TaskId>,
     /// The groups whose requests have been waiting.
     pub stalled: Vec<Stall>,
+    /// The pages that copies cannot read.
+    pub flaws: Vec<Flaw>,
     /// The groups being rebuilt, each with the number of its extent's pages that are done.
     pub rebuilding: Vec<(GroupId, u32)>,
     /// For each storage blade, its copies of groups that the rows neither have nor have deleted.
@@ -272,6 +303,8 @@ pub struct Counters {
     pub malformed: u64,
     /// Pages copied to rebuild or repair a copy.
     pub copied: u64,
+    /// Pages read to check a copy.
+    pub checked: u64,
 }
 
 /// The result of comparing one group's copies.
@@ -285,8 +318,8 @@ pub struct Scrubbed {
     pub pages: u64,
     /// The number of pages whose readable copies differ, or that have no readable copy.
     pub differing: u64,
-    /// Pages that failed their checksum on one copy and were rewritten from another.
+    /// Pages that failed their checksum on one copy and were rewritten from another and read back.
     pub repaired: u64,
-    /// Pages that failed their checksum on one copy, whose disk has no room to rewrite them.
+    /// Pages that one copy still lacks after that, because its disk is full or bad.
     pub unrepaired: u64,
 }

@@ -329,6 +329,9 @@ pub struct GroupRow {
     /// The blade whose copy the operator has chosen, until the switch has acted on that.
     #[n(102)]
     pub chosen: Option<PartId>,
+    /// How far that choice has come. It means nothing without one.
+    #[n(4100)]
+    pub choice_step: Option<crate::copies::ChoiceStep>,
     /// The copies that have lost in a choice.
     #[cbor(n(103), default)]
     pub aside: Vec<Aside>,

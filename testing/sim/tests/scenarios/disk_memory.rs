@@ -106,6 +106,17 @@ fn a_bad_page_on_the_disk_takes_a_partial_write_and_is_repaired_when_it_is_read(
 }
 
 #[test]
+fn a_partial_write_that_finds_a_bad_page_on_the_disk_has_it_repaired() {
+    let mut it = Tiers::new();
+    it.rig.inject(&Fault::RotPage(it.disk, 1));
+    assert!(it.is_served(WriteHalf(true), 1));
+    it.rig.run_for(10 * MILLISECOND);
+    it.replace(it.memory, "mem1");
+    assert!(it.is_served(Read, 1));
+    it.finish();
+}
+
+#[test]
 fn a_move_that_reads_from_the_disk_takes_a_bad_page_from_the_blade_that_it_leaves() {
     for mut it in Tiers::both() {
         it.rig.inject(&Fault::RotPage(it.disk, 1));

@@ -3,6 +3,7 @@
 //! Some scenarios replay the shortest counterexample that an exhaustive model of the page path found when one rule was
 //! left out. Every scenario ends with recovery and a check of every promise.
 
+mod bad_disks;
 mod balance;
 mod corruption;
 mod derived;

@@ -1,9 +1,11 @@
 //! The types that `fatewire status` and the web page show. Their JSON form is a documented interface.
 
 mod condition;
+mod flaws;
 mod outages;
 
 pub use condition::{Condition, Severity};
+pub use flaws::FlawStatus;
 
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::switch::Health;
@@ -68,6 +70,10 @@ pub struct RackStatus {
     pub lacks_room_to_rebuild: bool,
     /// The bytes that the active switch has copied for rebuilds and repairs.
     pub copied_bytes: u64,
+    /// The bytes that it has read to check copies.
+    pub checked_bytes: u64,
+    /// The pages that copies have failed to read, also after a repair.
+    pub flaws: Vec<FlawStatus>,
     /// Parts that the operator has removed.
     pub removed: Vec<String>,
     /// The detached tasks that should be running but are not. A tenant sees only its own.
@@ -404,6 +410,7 @@ impl Status {
         for rack in &mut self.racks {
             rack.serving = health.serving;
             rack.copied_bytes = copied;
+            rack.checked_bytes = crate::state::bytes(health.pipelines.iter().map(|counters| counters.checked).sum());
             rack.trouble = health.trouble.clone();
             rack.stalled_groups = health.stalled.len() as u64;
         }
@@ -479,6 +486,7 @@ impl Status {
             }
             region.extents = extents;
         }
+        self.merge_flaws(&health.flaws);
     }
 }
 

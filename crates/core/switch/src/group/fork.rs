@@ -24,13 +24,15 @@ fn has_served_apart(history: History<'_>, copy: &Pedigree, seals: bool) -> bool 
     copy.is_copy() && !history.descends_from(copy.position, seals)
 }
 
-/// Returns `None` unless the blade has a whole copy.
+/// Returns `None` unless the blade has a whole copy, or the extent `may_start_empty` and every blade has said that it has no page.
 ///
 /// An extent with siblings cannot tell which copies belong to a losing side, so it sets them all aside. The controller
 /// releases the others.
-pub fn choose(case: &Case<'_>, chosen: usize, has_siblings: bool) -> Option<Choice> {
+pub fn choose(case: &Case<'_>, chosen: usize, has_siblings: bool, may_start_empty: bool) -> Option<Choice> {
     let pedigree = |at: usize| case.blades[at].pedigree.as_ref();
-    let history = pedigree(chosen).filter(|it| it.is_copy())?.history();
+    let has_none = |at| pedigree(at).is_some_and(|it| !it.is_copy() && it.form != Form::Partial);
+    let starts_empty = may_start_empty && (0..case.blades.len()).all(has_none);
+    let history = pedigree(chosen).filter(|it| it.is_copy() || starts_empty && it.form == Form::Whole)?.history();
     let members = if has_siblings { vec![chosen] } else { case.with_equals(chosen) };
     let others = (0..case.blades.len()).filter(|at| !members.contains(at));
     let (mut losers, mut common) = (Vec::new(), if case.is_usable(chosen) { history.end.seq } else { 0 });

@@ -10,7 +10,11 @@
 //!
 //! An absent member of a volume stays in the row meanwhile, unless a request drops it, so its disk still counts if the
 //! others are lost. A disk that returns as the target and has missed nothing stays whole until the group is written.
+//!
+//! A member that is present goes only once the target has been read back whole. Until then the rebuild waits, however long that
+//! takes, since a page that cannot be read now may be read later. That one rule guards drains, moves and balancing.
 
+use super::scrub::{Errand, Findings};
 use super::transfer::{Job, Purpose};
 use super::{Group, Replica};
 use crate::mail::{Commit, Mail};
@@ -31,6 +35,9 @@ const VETTING_MAX: Duration = Duration::from_secs(3);
 /// The polling interval while the last step waits for a lagging member to reach `start_seq`.
 const LAG_POLL: Duration = Duration::from_millis(1);
 
+/// The pause before a target that lacks pages is given them again.
+const REREAD_DELAY: Duration = Duration::from_secs(2);
+
 /// The most chunks that the rebuild target may have unconfirmed.
 const IMPORTS_MAX: u8 = 2;
 
@@ -45,6 +52,8 @@ enum Step {
     Resting(Time),
     /// A chunk has been under way since this time.
     Copying(Time),
+    /// The target has been sent every page, and is being read back.
+    Reading,
     /// The target has every page, and waits for the members to be stamped with a term that names it. If it took that term
     /// first, they could go on without it and never know.
     AwaitingTerm,
@@ -89,6 +98,9 @@ pub struct Rebuild {
     pub copied: u32,
     /// Whether any page is corrupt on every replica.
     pub has_corrupt_pages: bool,
+    /// Whether the target has been read back whole, and otherwise what it lacked at the last attempt.
+    is_read: bool,
+    pub unread: Option<Findings>,
     start_seq: u64,
     step: Step,
 }
@@ -121,6 +133,7 @@ impl Group {
         self.replicas.retain(|replica| replica.whole);
         self.terms.is_current = false;
         self.copier = None;
+        self.passes.retain(|pass| pass.errand != Errand::Target);
         self.transfers.forget(target);
         self.next_transfer(turn);
     }
@@ -172,6 +185,8 @@ impl Group {
             pages: 0,
             copied: 0,
             has_corrupt_pages: false,
+            is_read: false,
+            unread: None,
             start_seq: 0,
             step: Step::Idle(turn.now),
         });
@@ -205,6 +220,12 @@ impl Group {
                 return self.transfer(turn, Job { to: holder.incarnation, range, purpose: Purpose::Chunk });
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
+            Step::Resting(_) if !rebuild.is_read && self.must_read_back(holder.is_on_disk) => {
+                let all = || Vec::from_iter(Some(0..self.assignment.row.pages));
+                let todo = rebuild.unread.as_ref().map_or_else(all, |it| it.lacking.clone());
+                self.rebuild = Some(Rebuild { step: Step::Reading, ..rebuild });
+                return self.begin_pass(turn, Errand::Target, todo);
+            }
             // The target's tail starts at `start_seq`, so after a failover it could not catch up a member that has not
             // reached that point.
             Step::Resting(_) if self.stream.confirmed < rebuild.start_seq => turn.wake_at(turn.now + LAG_POLL, self.id),
@@ -224,9 +245,27 @@ impl Group {
                 let Rebuild { copied, has_corrupt_pages, .. } = rebuild;
                 self.commit(turn, Commit::Whole { floor: self.floor(), copied, has_corrupt_pages });
             }
-            Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
+            Step::Opening(_) | Step::Copying(_) | Step::Reading | Step::Sealing => {}
         }
         self.rebuild = Some(rebuild);
+    }
+
+    /// Whether the target keeps its pages on a disk, and may take the place of a member that is present.
+    fn must_read_back(&self, is_disk_memory: bool) -> bool {
+        let mut members = self.replicas.iter().filter(|it| it.whole);
+        match self.durable() {
+            true => members.count() >= self.assignment.row.replicas.into(),
+            false => is_disk_memory && members.any(|it| it.is_on_disk),
+        }
+    }
+
+    pub(super) fn target_read(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, findings: Findings) {
+        let Some(rebuild) = self.rebuild.as_mut().filter(|it| it.step == Step::Reading) else { return };
+        rebuild.is_read = findings.lacking.is_empty();
+        rebuild.has_corrupt_pages = !rebuild.is_read;
+        rebuild.step = Step::Resting(if rebuild.is_read { turn.now } else { turn.now + REREAD_DELAY });
+        rebuild.unread = Some(findings).filter(|_| !rebuild.is_read);
+        self.drive_rebuild(turn);
     }
 
     /// Makes the target partial, if it has been left whole. This precedes every record that it gets.
@@ -238,7 +277,11 @@ impl Group {
         let (target, call, seq) = (rebuild.rebuild_target, rebuild.call, self.stream.sequenced);
         let (pedigree, retry_table) = (self.stub(Form::Partial), self.retry_table.clone());
         let is_expendable = !self.durable() || self.assignment.row.expendable == Some(target);
-        self.say(turn, target, &ToBlade::Build { call, pedigree, seq, retry_table, is_expendable });
+        // A mirror that returns needs the room that its fellow uses. A snapshot's new copy shares no page, and so needs more.
+        let row = &self.assignment.row;
+        let is_returning = row.has_member(target.part) || row.former.contains(&target.part);
+        let leaves_reserve = !is_returning || self.assignment.is_read_only;
+        self.say(turn, target, &ToBlade::Build { call, pedigree, seq, retry_table, is_expendable, leaves_reserve });
     }
 
     /// Makes the target a replica, if the copy that it has may be overwritten.
@@ -278,6 +321,8 @@ impl Group {
             imports,
             copied,
             has_corrupt_pages,
+            is_read: false,
+            unread: None,
             start_seq,
             next,
             step,
@@ -307,7 +352,7 @@ impl Group {
                 parting.unchanged = pages
             }
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
-            (Step::Resting(_) | Step::Copying(_), FromBlade::Done { .. }) => {
+            (Step::Resting(_) | Step::Copying(_) | Step::Reading, FromBlade::Done { .. }) => {
                 rebuild.imports = rebuild.imports.saturating_sub(1);
                 turn.shared.throttle.chunk_imported(turn.now, rebuild.pages);
             }

@@ -15,8 +15,7 @@ use fatewire_wire::{Incarnation, Io};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// The most repairs that may be queued. Any more are dropped, and the next read or scrub of the page requests its
-/// repair again.
+/// The most repairs that may be queued. Any more are dropped, until their pages are [read again](super::flaws).
 const REPAIRS_MAX: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,8 +101,13 @@ impl Transfers {
 }
 
 impl Group {
-    /// Queues the rewriting of a page that failed its checksum on `bad`. [`Self::next_transfer`] starts it.
+    /// Queues the rewriting of a page that failed its checksum on `bad`. [`Self::next_transfer`] starts it, and it is read back later.
     pub(super) fn repair(&mut self, page: u32, bad: Incarnation) {
+        self.flaws.suspect(page..page + 1);
+        self.queue_repair(page, bad);
+    }
+
+    pub(super) fn queue_repair(&mut self, page: u32, bad: Incarnation) {
         if self.replica(bad).is_some() && self.transfers.queue_repair(page, bad) {
             tracing::warn!(group = %self.id, page, blade = self.name_of(bad), "repairing a corrupt page from its mirror");
         }
@@ -126,7 +130,7 @@ impl Group {
 
     pub(super) fn next_transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         while self.transfers.running.is_none() {
-            let Some(job) = self.transfers.queue.pop_front() else { return self.drive_scrub(turn) };
+            let Some(job) = self.transfers.queue.pop_front() else { return self.drive_passes(turn) };
             let (call, range, sources) = (turn.call(self.id), job.range.clone(), self.sources(&job));
             let Some(&source) = sources.last() else { continue };
             // A returning disk may already have most of the pages, so the target sends its digests first and gets only
@@ -153,7 +157,7 @@ impl Group {
     ) {
         let Some(mut running) = self.transfers.running.take() else { return };
         self.stalled_rounds = 0;
-        self.scrub_progressed();
+        self.passes_progressed();
         match answer {
             FromBlade::Digests { end, digests, .. } if !running.sources.is_empty() => {
                 // Beyond `end`, the target may hold good images of which it has not told.
@@ -167,11 +171,7 @@ impl Group {
                 }
                 self.exported(turn, &mut running, from, end, patch);
             }
-            FromBlade::Done { .. } => running.imports = running.imports.saturating_sub(1),
-            FromBlade::NoRoom { .. } => {
-                running.imports = running.imports.saturating_sub(1);
-                self.repair_refused(running.job.range.len() as u64);
-            }
+            FromBlade::Done { .. } | FromBlade::NoRoom { .. } => running.imports = running.imports.saturating_sub(1),
             _ => {}
         }
         if !running.sources.is_empty() || running.imports > 0 {
@@ -236,6 +236,9 @@ impl Group {
             self.pass_chunk_on(turn, Patch { corrupt, ..patch });
         } else {
             running.imports += 1;
+            if running.sources.is_empty() {
+                self.repair_failed(&unread);
+            }
             self.say(turn, running.job.to, &ToBlade::Import { call: running.call, built: 0, patch });
         }
         running.unread = Some(unread);

@@ -31,6 +31,9 @@ impl Group {
             Outbound::Control(FromBlade::Digests { end, digests, .. }) => {
                 *end <= pages && digests.iter().all(|it| it.0 < pages)
             }
+            Outbound::Control(FromBlade::Lacks { pages: lacking, .. }) => {
+                lacking.start < lacking.end && lacking.end <= pages
+            }
             Outbound::Control(_) => true,
         }
     }

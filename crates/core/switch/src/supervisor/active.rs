@@ -285,7 +285,7 @@ impl ActiveRole {
                 if report.rebuilding.is_empty() && !view.fabric.is_set() {
                     base.watch.slowness.lanes_answered(now, &report.round_trips);
                 }
-                self.reports.insert(pipeline, report);
+                self.reports.insert(pipeline, *report);
             }
             Message::Looked(pipeline) => base.lanes.looked(pipeline),
             Message::Writers(group, writers) => {
@@ -308,7 +308,8 @@ impl ActiveRole {
                 let touches = view.mappings.keys().filter_map(|id| base.loader.touch(*id));
                 Answer::Touches(touches.filter(|touch| touch.edge != Edge::NONE).collect())
             }
-            Question::Scrub => return self.scrubs.ask(link),
+            Question::Scrub => return self.scrubs.ask(link, None),
+            Question::ScrubMirrorsOf(blade) => return self.scrubs.ask(link, Some(blade)),
         };
         io.say(link, &answer);
     }
@@ -328,6 +329,7 @@ impl ActiveRole {
             health.pipelines.resize(usize::from(pipeline.0), Default::default());
             health.pipelines.push(report.counters);
             health.stalled.extend_from_slice(&report.stalled);
+            health.flaws.extend_from_slice(&report.flaws);
             health.rebuilding.extend_from_slice(&report.rebuilding);
             for (part, count) in &report.blade_operations {
                 *operations.entry(*part).or_default() += count;

@@ -45,10 +45,13 @@ pub struct SwapFile {
     key: LessSafeKey,
     /// How many pages have been written, which makes each nonce unique.
     writes: AtomicU64,
-    /// How many have been read.
+    /// How many of those writes have returned, and how many of them had when the last sync began.
+    landed: AtomicU64,
+    synced: AtomicU64,
+    /// How many pages have been read.
     reads: AtomicU64,
-    /// The two counts when the cache was last dropped.
-    tidied: Mutex<[u64; 2]>,
+    /// The sum of the landed writes and the reads when the cache was last dropped.
+    tidied: AtomicU64,
     began: Instant,
     space: Mutex<Space>,
     /// The latest measurement, with the bytes that are left before the slack.
@@ -97,11 +100,13 @@ fn repeat(file: &Weak<SwapFile>, work: fn(&SwapFile)) {
 impl SwapFile {
     pub fn start(folder: &Path) -> io::Result<Arc<Self>> {
         let key = UnboundKey::new(&AES_256_GCM, &rand::random::<[u8; 32]>()).expect("the key has the cipher's length");
-        let (writes, reads, tidied, spilled, dropped, failure) = Default::default();
+        let (writes, landed, synced, reads, tidied, spilled, dropped, failure) = Default::default();
         let file = Arc::new(Self {
             file: tempfile::tempfile_in(folder)?,
             key: LessSafeKey::new(key),
             writes,
+            landed,
+            synced,
             reads,
             tidied,
             began: Instant::now(),
@@ -142,14 +147,41 @@ impl SwapFile {
         lock(&self.dropped).push(index);
     }
 
+    /// Fails if the disk may have lost pages.
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// How many writes have returned so far.
+    pub fn landed(&self) -> u64 {
+        self.landed.load(Relaxed)
+    }
+
+    /// Writes out the first `writes` writes and drops the cache, so that reads show what the disk has.
+    pub fn uncache(&self, writes: u64) -> Result<(), StoreError> {
+        if self.synced.load(Relaxed) < writes {
+            let covers = self.landed();
+            match self.file.sync_data() {
+                Ok(()) => _ = self.synced.fetch_max(covers, Relaxed),
+                Err(error) => _ = self.failure.get_or_init(|| failure(&error)),
+            }
+        }
+        // Pages that the disk has failed to take may be nowhere else.
+        self.check()?;
+        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        Ok(())
+    }
+
     /// Writes a page to a slot. It returns `None` if the disk is full, and the slot may then hold anything.
     pub fn write(&self, slot: u32, image: &Page) -> Result<Option<Place>, StoreError> {
-        self.failure.get().cloned().map_or(Ok(()), Err)?;
+        self.check()?;
         let (count, mut sealed) = (self.writes.fetch_add(1, Relaxed).to_le_bytes(), *image);
         let tag =
             self.key.seal_in_place_separate_tag(nonce(count), Aad::empty(), &mut sealed).expect("a page is short");
         let tag = tag.as_ref().try_into().expect("it is the cipher's tag");
-        match self.file.write_all_at(&sealed, u64::from(slot) * PAGE_BYTES) {
+        let written = self.file.write_all_at(&sealed, u64::from(slot) * PAGE_BYTES);
+        self.landed.fetch_add(1, Relaxed);
+        match written {
             Ok(()) => Ok(Some(Place { slot, nonce: count, tag })),
             Err(error) if is_full(&error) => Ok(None),
             Err(error) => Err(failure(&error)),
@@ -172,10 +204,12 @@ impl SwapFile {
         }
     }
 
-    /// Records a change in the number of pages that are in memory because the disk was full.
+    /// Records a change in the number of pages that are in memory because the disk was full, or could not be read.
     pub fn count_spilled(&self, change: i64) -> Result<(), StoreError> {
         if change != 0 && self.spilled.fetch_add(change, Relaxed) + change > SPILLED_MAX {
-            return Err(StoreError("its disk is full, and takes no overwrite either; make room on it".into()));
+            return Err(StoreError(
+                "its disk is full or bad, and takes no overwrite; make room on it, or replace it".into(),
+            ));
         }
         Ok(())
     }
@@ -218,16 +252,10 @@ impl SwapFile {
                 lock(&self.space).punched(slots);
             }
         }
-        let counts = [self.writes.load(Relaxed), self.reads.load(Relaxed)];
-        let before = std::mem::replace(&mut *lock(&self.tidied), counts);
-        if counts[0] != before[0]
-            && let Err(error) = self.file.sync_data()
-        {
-            self.failure.get_or_init(|| failure(&error));
-        }
-        // Pages that the disk has failed to take may be nowhere else.
-        if counts != before && self.failure.get().is_none() {
-            let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        let uses = self.landed() + self.reads.load(Relaxed);
+        if self.tidied.swap(uses, Relaxed) != uses {
+            // The blade finds a failure at its next check.
+            let _ = self.uncache(self.landed());
         }
     }
 }

@@ -12,15 +12,27 @@ use self::index::{Index, Place};
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
 use fatewire_wire::blade::{MemoryUse, Supply};
 use fatewire_wire::retry_table::RetryTable;
-use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
+use fatewire_wire::{GroupId, MapId, PAGE_SIZE, Page, Position, TaskId};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 /// Freeing more pages than this would delay the lane's other replicas, so another thread does it.
 const PAGES_FREED_IN_LINE_MAX: usize = 1 << 16;
+
+/// A repair that cannot be read back is written to other slots, with these pauses, for this long. The blade then stops.
+const REWRITE_PAUSE: Duration = Duration::from_millis(50);
+const REWRITING_MAX: Duration = Duration::from_secs(1);
+
+/// An uncached read fetches this many pages together and then twice as many, until it has taken this long.
+const STEP_PAGES: usize = 8;
+const STEP_TIME: Duration = Duration::from_millis(25);
+
+/// The bytes that have been written to a page since it could last be read.
+type Amendment = Box<[Option<u8>; PAGE_SIZE]>;
 
 /// Keeps pages on a disk, and nothing across a restart.
 pub struct DiskMemoryStore(Arc<SwapFile>);
@@ -36,8 +48,12 @@ impl Store for DiskMemoryStore {
     type Pages = DiskMemoryPages;
 
     fn open(&self, _: GroupId, _: u32) -> Result<DiskMemoryPages, StoreError> {
-        let (index, spilled, position, retry_table, image) = Default::default();
-        Ok(DiskMemoryPages { file: self.0.clone(), index, spilled, position, retry_table, image })
+        let (index, spilled, amendments, landed, position, retry_table, image) = Default::default();
+        Ok(DiskMemoryPages { file: self.0.clone(), index, spilled, amendments, landed, position, retry_table, image })
+    }
+
+    fn check(&self) -> Result<(), StoreError> {
+        self.0.check()
     }
 
     fn remove(&self, _: GroupId) -> Result<(), StoreError> {
@@ -63,6 +79,10 @@ pub struct DiskMemoryPages {
     index: Index,
     /// The pages that a full disk has not taken, until each is written again. They were on their way when it filled up.
     spilled: BTreeMap<u32, Box<Page>>,
+    /// What has been written to pages that the disk could not read. They count as spilled, until the page is read or replaced.
+    amendments: BTreeMap<u32, Amendment>,
+    /// What [`SwapFile::landed`] was after this replica's last write.
+    landed: u64,
     position: Position,
     retry_table: RetryTable,
     /// The last page that was read.
@@ -73,7 +93,9 @@ impl DiskMemoryPages {
     fn write(&mut self, page: u32, image: &Page) -> Result<(), StoreError> {
         let slot = self.index.get(page).and_then(Place::slot).map_or_else(|| self.file.take_slot(), Ok)?;
         let written = self.file.write(slot, image)?;
-        self.file.count_spilled(i64::from(written.is_none()) - i64::from(self.spilled.remove(&page).is_some()))?;
+        self.landed = self.file.landed();
+        let kept = self.spilled.remove(&page).is_some() || self.amendments.remove(&page).is_some();
+        self.file.count_spilled(i64::from(written.is_none()) - i64::from(kept))?;
         self.index.set(page, written.unwrap_or(Place::NOWHERE));
         if written.is_none() {
             self.file.free(vec![slot]);
@@ -84,7 +106,8 @@ impl DiskMemoryPages {
 
     fn discard(&mut self, pages: Range<u32>) -> Result<(), StoreError> {
         self.file.free(self.index.remove(pages.clone()));
-        let dropped = self.spilled.extract_if(pages, |_, _| true).map(|_| -1).sum();
+        let spilled = self.spilled.extract_if(pages.clone(), |_, _| true).map(|_| -1);
+        let dropped = spilled.chain(self.amendments.extract_if(pages, |_, _| true).map(|_| -1)).sum();
         self.file.count_spilled(dropped)
     }
 
@@ -110,11 +133,65 @@ impl Pages for DiskMemoryPages {
 
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
         let Some(place) = self.index.get(page) else { return Ok(Content::Hole) };
-        if let Some(image) = self.spilled.get(&page) {
-            return Ok(Content::Data(image));
+        if self.spilled.contains_key(&page) {
+            return Ok(Content::Data(&self.spilled[&page]));
         }
-        let image = self.image.get_or_insert_with(|| Box::new([0; _]));
-        Ok(if self.file.read(place, image) { Content::Data(image) } else { Content::Corrupt(None) })
+        let mut image = self.image.take().unwrap_or_else(|| Box::new([0; _]));
+        let is_read = self.file.read(place, &mut image);
+        if let Some(amendment) = self.amendments.get(&page).filter(|_| is_read) {
+            image.iter_mut().zip(amendment.iter()).for_each(|(byte, new)| *byte = new.unwrap_or(*byte));
+            self.write(page, &image)?;
+        }
+        let image = self.image.insert(image);
+        Ok(if is_read { Content::Data(image) } else { Content::Corrupt(None) })
+    }
+
+    fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
+        self.file.uncache(self.landed)?;
+        let (began, mut rest, mut width) = (Instant::now(), pages, STEP_PAGES);
+        while !rest.is_empty() {
+            let step;
+            (step, rest) = rest.split_at(width.min(rest.len()));
+            self.expect_copying(step);
+            for &page in step {
+                found(page, self.read(page)?);
+            }
+            if began.elapsed() > STEP_TIME {
+                break;
+            }
+            width *= 2;
+        }
+        Ok(())
+    }
+
+    fn amend(&mut self, page: u32, offset: usize, bytes: &[u8]) -> Result<(), StoreError> {
+        if self.index.get(page).and_then(Place::slot).is_some() {
+            self.file.count_spilled((!self.amendments.contains_key(&page)).into())?;
+            let amendment = self.amendments.entry(page).or_insert_with(|| Box::new([None; _]));
+            amendment[offset..].iter_mut().zip(bytes).for_each(|(place, byte)| *place = Some(*byte));
+        }
+        Ok(())
+    }
+
+    fn read_back(&mut self, pages: &[u32], images: &[Page]) -> Result<(), StoreError> {
+        let (began, mut unread) = (Instant::now(), Vec::from_iter(pages.iter().copied().zip(images)));
+        while !unread.is_empty() {
+            self.file.uncache(self.landed)?;
+            self.expect_reads(unread.iter().map(|(page, _)| *page));
+            unread.retain(|(page, _)| !matches!(self.read(*page), Ok(Content::Data(_))));
+            if !unread.is_empty() && began.elapsed() > REWRITING_MAX {
+                return Err(StoreError(
+                    "its disk cannot read what has just been written to it; replace the disk".into(),
+                ));
+            }
+            for (page, image) in &unread {
+                // The slot is never freed, so that no other page gets it.
+                self.index.set(*page, Place::NOWHERE);
+                self.write(*page, image)?;
+            }
+            std::thread::sleep(REWRITE_PAUSE * u32::from(!unread.is_empty()));
+        }
+        Ok(())
     }
 
     fn expect_reads(&self, pages: impl Iterator<Item = u32>) {
@@ -155,7 +232,7 @@ impl Pages for DiskMemoryPages {
 
 impl Drop for DiskMemoryPages {
     fn drop(&mut self) {
-        let _ = self.file.count_spilled(-self.spilled.values().map(|_| 1).sum::<i64>());
+        let _ = self.file.count_spilled(self.spilled.keys().chain(self.amendments.keys()).map(|_| -1).sum());
         let index = std::mem::take(&mut self.index);
         if index.is_larger_than(PAGES_FREED_IN_LINE_MAX) {
             self.file.free_later(index)
@@ -213,6 +290,21 @@ mod tests {
         }
         drop(replicas);
         assert_eq!(store.0.usage().used_bytes, 0);
+    }
+
+    #[test]
+    fn a_write_to_part_of_a_page_that_cannot_be_read_keeps_the_rest() {
+        let store = DiskMemoryStore::new(&std::env::temp_dir()).unwrap();
+        let mut pages = open(&store);
+        commit(&mut pages, Edit::Write(0, &[1; _]));
+        let sound = on_disk(&store, 0);
+        store.0.file.write_all_at(&[0; PAGE_SIZE], 0).unwrap();
+        pages.amend(0, 2, &[2, 2]).and_then(|()| pages.amend(0, 3, &[3])).unwrap();
+        assert_eq!(pages.read(0).unwrap(), Content::Corrupt(None));
+        store.0.file.write_all_at(&sound, 0).unwrap();
+        let mut wanted = [1; PAGE_SIZE];
+        wanted[2..4].copy_from_slice(&[2, 3]);
+        assert!((0..2).all(|_| pages.read(0).unwrap() == Content::Data(&wanted)));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Summarizes a rack's health in a few words. `fatewire status` and the web page both use this summary.
 
 use super::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status};
+use fatewire_wire::switch::FlawKind;
 use fatewire_wire::view::PartKind;
 use serde::Serialize;
 
@@ -37,6 +38,7 @@ impl Status {
         let unavailable = regions.filter(|it| it.state == RegionHealth::Unavailable).count() as u64;
         let is_waiting = |it: &&PartStatus| it.drained && it.groups > 0 && it.state == PartHealth::Live;
         let waiting = parts().filter(is_waiting).filter(|_| rack.rebuilding_groups == 0).count() as u64;
+        let flaws = |kind| rack.flaws.iter().filter(|it| it.kind == kind).count() as u64;
         let counts = [
             (Severity::Degraded, "parts not live", parts().filter(|it| it.state != PartHealth::Live).count() as u64),
             (Severity::Failing, "regions broken", broken),
@@ -44,6 +46,9 @@ impl Status {
             (Severity::Failing, "detached tasks not running", rack.services_down.len() as u64),
             (Severity::Failing, "services not ready", rack.services_unready.len() as u64),
             (Severity::Failing, "mirror groups whose requests wait", rack.stalled_groups),
+            (Severity::Failing, "mirror groups with pages that no copy can read", flaws(FlawKind::Unreadable)),
+            (Severity::Degraded, "mirror groups with pages that one copy cannot read", flaws(FlawKind::Unrepaired)),
+            (Severity::Degraded, "moves that wait for unreadable pages", flaws(FlawKind::HoldsMove)),
             (Severity::Degraded, "mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
             (Severity::Degraded, "degraded mirror groups whose copies share a host", rack.colocated_groups),
             (Severity::Degraded, "memory blades whose host is short of memory", rack.short_blades),

@@ -201,7 +201,7 @@ fn no_frames_from_blades_end_the_switch_or_make_it_send_a_port_more_than_a_page(
             }
             let op = *[Op::Read, Op::Read, Op::Write, Op::Probe, Op::Flush].choose(&mut random).unwrap();
             match (random.random_range(0..20), rig.io.links.values().copied().choose(&mut random)) {
-                (0, _) => rig.mail(Message::Scrub(GROUP)),
+                (0, _) => rig.mail(Message::Scrub(GROUP, None)),
                 (6, _) => rig.mail(Message::Stray(GROUP, holder(4))),
                 (1..4, _) => rig.request((1, 0, slot), op, 0, random.random_range(0..3)),
                 (4..6, _) | (_, None) => rig.pass(60),

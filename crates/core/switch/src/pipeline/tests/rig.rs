@@ -113,6 +113,7 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
         fork: None,
         sides: None,
         chosen: None,
+        choice_step: None,
         aside: Vec::new(),
     };
     let known = |it: &Holder| KnownBlade {
@@ -132,6 +133,7 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
         inherited,
         wants_writers: false,
         has_siblings: false,
+        is_read_only: false,
         served: None,
     }
 }
