@@ -3,18 +3,12 @@
 Promise: "Stored data opens in every later release" (docs/upgrading.md).
 
 In the folder, 27a980e6 has moved a service with a `--volume`, and that volume was deleted in the pause. Two other volumes were then
-made, written and flushed, and `down` succeeded. This release replays the log with the deletion refused, so the later volumes get
-other ids than their copies have. The rack is sealed, and after `proceed --accept-loss` both are `healthy` and read as zeros.
+made, written and flushed, and `down` succeeded. A replay that refused the deletion would give the later volumes
+other ids than their copies have.
 
-In MODE=drained the move's target was drained as the heir asked for its mount. That refusal is replayed as an admission, and the rack
-is sealed.
-
-Cause (read): `check_unmapped` (crates/core/control-state/src/regions.rs) and `AddTask` with `is_heirs_mount` (lib.rs) have changed
-what old commands do, without a `Feature`. So has `within_tiers` (tier.rs).
+In MODE=drained the move's target was drained as the heir asked for its mount. That must replay as a refusal.
 
 CONTROL=1 opens a folder whose move was left alone. RECORD=BINARY makes the folder anew with that release."""
-# expected to fail: After an upgrade from 0.7.0, a rack is sealed and its newer volumes read as zeros if a volume was deleted during its service's move. A drain of the move's target can seal it too.
-# loss: lost data
 # variants: MODE=drained
 
 import os

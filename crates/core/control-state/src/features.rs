@@ -98,6 +98,12 @@ pub enum Feature {
     /// A group that still lacks the copy of a memory blade that went silent is rebuilt there, if that blade is back.
     #[n(3100)]
     Seeds,
+    /// A volume that is kept for an heir is not deleted, replaced or cut, and a drained blade admits the heir's mount.
+    #[n(4000)]
+    KeptForHeirs,
+    /// A term has no more members in a tier than that tier's share.
+    #[n(4001)]
+    TermsWithinTiers,
     /// A drained blade whose copy is kept for corrupt pages is rebuilt on, so that it can supply them.
     #[n(4100)]
     DrainedBladesSupplyPages,

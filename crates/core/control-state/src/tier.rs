@@ -3,8 +3,8 @@
 //! A region has a fixed number of copies in each tier, and a copy is rebuilt or moved only within its own. So DRAM is never
 //! spent on a copy that was meant for a disk, and a region is never left on disks alone for longer than a rebuild takes.
 
-use crate::Rack;
 use crate::state::{RegionInfo, RegionKind, State, kind_noun};
+use crate::{Feature, Rack};
 use fatewire_wire::view::{GroupRow, PartKind, PartRow};
 use fatewire_wire::{Incarnation, PartId};
 
@@ -64,7 +64,9 @@ impl Rack {
     /// The first of `members` in each tier, up to its share. After a cold start the switch may find both ends of a move whole.
     pub(crate) fn within_tiers(&self, row: &GroupRow, mut members: Vec<Incarnation>) -> Vec<Incarnation> {
         let region = &self.state.regions[&row.region];
-        for (tier, share) in region.tiers(row.replicas).filter(|_| region.is_on_disk) {
+        for (tier, share) in
+            region.tiers(row.replicas).filter(|_| region.is_on_disk && self.has(Feature::TermsWithinTiers))
+        {
             let mut places = 0..share;
             members.retain(|it| self.state.tier(it.part) != Some(tier) || places.next().is_some());
         }

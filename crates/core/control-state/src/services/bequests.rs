@@ -5,7 +5,7 @@
 
 use super::{Service, Services};
 use crate::state::TaskInfo;
-use crate::{CommandResult, Rack, check_name, invalid};
+use crate::{CommandResult, Feature, Rack, check_name, invalid};
 use fatewire_wire::command::{NewTask, TaskKind};
 use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
 use fatewire_wire::service::{AttemptNews, Ending, User};
@@ -93,6 +93,9 @@ impl Rack {
 
     /// Refuses a volume that is kept for an heir, unless `task` is that heir's mount.
     pub(crate) fn check_not_kept(&self, task: Option<&TaskInfo>, volume: RegionId) -> CommandResult {
+        if task.is_none() && !self.has(Feature::KeptForHeirs) {
+            return Ok(());
+        }
         let keeper = self.state.services.kept_volumes.iter().find(|(_, volumes)| volumes.contains(&volume));
         let Some(service) = keeper.and_then(|(id, _)| self.state.services.all.get(id)) else { return Ok(()) };
         let info = &self.state.regions[&volume];
@@ -112,7 +115,9 @@ impl Rack {
         let is_here = |id| self.view().services.get(id).is_some_and(|row| row.processor == processor);
         let kept = self.state.services.kept_volumes.iter().filter(|(id, _)| is_here(*id)).flat_map(|(_, it)| it);
         let mut kept = kept.filter_map(|id| self.state.regions.get(id));
-        task.kind == TaskKind::Mount && kept.any(|it| it.tenant == task.tenant && task.maps == [&*it.name])
+        self.has(Feature::KeptForHeirs)
+            && task.kind == TaskKind::Mount
+            && kept.any(|it| it.tenant == task.tenant && task.maps == [&*it.name])
     }
 
     /// Records that `user` has a volume of its own on `mount`. An heir's must be one that its source had.
