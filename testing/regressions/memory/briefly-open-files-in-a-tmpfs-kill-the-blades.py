@@ -1,5 +1,3 @@
-# expected to fail: A program that fills a tmpfs, and has each file open only for a moment, can exhaust a host and get its memory blades killed.
-# race: its pager may happen to look while a file is open
 """A service fills a tmpfs, and closes each file before it sleeps. CONTROL=1 has it stop at 100 MiB."""
 
 from harness import main, own_mounts

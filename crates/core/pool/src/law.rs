@@ -113,10 +113,10 @@ pub fn award(claims: &[Claim], groups: &[Group], total: i64) -> Vec<Award> {
     let whole = Group { members: (0..claims.len()).collect(), limit: total, bound: Bound::Pool, is_hard: false };
     for Group { members, limit, bound, is_hard } in groups.iter().chain([&whole]) {
         let own = Vec::from_iter(members.iter().map(|place| claims[*place]));
-        let spare = (limit - own.iter().map(|it| it.used.max(it.floor)).sum::<i64>()).max(0);
+        let spare = limit - own.iter().map(|it| it.used.max(it.floor)).sum::<i64>();
         let entitled = |place: &usize| Claim { limit: limits[*place].min(awards[*place].share), ..claims[*place] };
         let shares = shares(&Vec::from_iter(members.iter().map(entitled)), *limit);
-        let market = trade(&own, &shares, *limit, spare);
+        let market = trade(&own, &shares, *limit, spare.max(0));
         for (member, &place) in members.iter().enumerate() {
             let (claim, award) = (&mut claims[place], &mut awards[place]);
             let cap = if award.awaits_floor { award.cap } else { market.caps[member] };

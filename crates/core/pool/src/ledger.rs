@@ -93,7 +93,8 @@ impl Ledger {
     /// The size of a ledger, in words.
     pub const WORDS: usize = ENTRIES + ENTRIES_MAX * ENTRY_WORDS;
 
-    /// The version of its layout. Blades can share a ledger, or hand one over, only if theirs are equal.
+    /// The version of its layout. Blades can share a ledger only if theirs are equal. A new one needs a new protocol too, since that is
+    /// what keeps a blade from being handed over to it.
     pub const VERSION: u64 = 0;
 
     /// Makes [`Ledger::WORDS`] zeroed words an empty pool without a set size.

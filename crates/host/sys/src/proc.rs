@@ -55,6 +55,11 @@ pub fn minor_faults(process: Tid) -> Option<u64> {
     Some(procfs::process::Process::new(process.0).ok()?.stat().ok()?.minflt)
 }
 
+/// The bytes that a process and its reaped children have written, to files, pipes and sockets alike.
+pub fn written_bytes(process: Tid) -> Option<u64> {
+    Some(procfs::process::Process::new(process.0).ok()?.io().ok()?.wchar)
+}
+
 /// Whether this process group has this process's terminal.
 pub fn has_terminal(group: i32) -> bool {
     stat_field(Tid(std::process::id().cast_signed()), 8).is_ok_and(|foreground: i32| foreground == group)

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use fatewire_paging::Failure;
 use fatewire_paging::abi::PAGE;
 use fatewire_sys::host_memory::{Ceiling, HostMemory, Resident};
+use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 use fatewire_sys::tmpfs::{self, Written};
 use fatewire_wire::control_page::Shortage;
@@ -29,6 +30,12 @@ const MARGIN_MAX: u64 = 20 << 20;
 /// A task within its floor waits until the host's memory has not risen for this long.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// While nothing is left before the slack, a task that has written this much between two figures has its descriptors watched for
+/// `WATCH`. A file that fills fast is open for a good part of the time, however briefly each time.
+const WRITTEN_MIN: u64 = 1 << 20;
+const WATCH: Duration = Duration::from_millis(200);
+const WATCH_PERIOD: Duration = Duration::from_micros(500);
+
 #[derive(Default)]
 pub struct Restraint {
     /// The figures that were last acted on.
@@ -42,22 +49,42 @@ pub struct Restraint {
     wait: Option<(u64, Instant)>,
     growth: Growth,
     files: FileGrowth,
+    /// The bytes that its processes had written to anything at the last figures, and until when its descriptors are watched.
+    written: Option<u64>,
+    watched_until: Option<Instant>,
 }
 
 impl Restraint {
-    /// Acts on the processor blade's figures, if they have changed. The pool keeps `floor` bytes for the task.
-    pub fn follow(&mut self, shortage: Option<Shortage>, floor: u64, program: &ProcessTree) {
-        let last = std::mem::replace(&mut self.seen, shortage);
-        let Some(Shortage { total, available, .. }) = shortage.filter(|_| last != shortage) else { return };
+    /// Acts on the processor blade's figures, and returns how soon to call again. The pool keeps `floor` bytes for the task.
+    pub fn follow(&mut self, shortage: Option<Shortage>, floor: u64, program: &ProcessTree) -> Duration {
+        let (last, now) = (std::mem::replace(&mut self.seen, shortage), Instant::now());
+        let Some(Shortage { total, available, .. }) = shortage else { return Duration::MAX };
+        let ceiling = Ceiling { total, available };
+        if last != shortage {
+            self.restrain(last, ceiling, floor, program);
+        }
+        let is_watched = self.watched_until.is_some_and(|end| now < end);
+        if self.applies && ceiling.left() == 0 && (last != shortage || is_watched) {
+            let files = Vec::from_iter(program.processes().flat_map(tmpfs::written_by));
+            // A file that it opens again is not a new one.
+            if !files.is_empty() || !is_watched {
+                end_if_grown(self.files.measure(files.into_iter()), ceiling, program);
+            }
+        }
+        if is_watched { WATCH_PERIOD.max(now.elapsed()) } else { Duration::MAX }
+    }
+
+    /// Acts on figures that differ from the `last`.
+    fn restrain(&mut self, last: Option<Shortage>, ceiling: Ceiling, floor: u64, program: &ProcessTree) {
+        let Ceiling { total, available } = ceiling;
         let used = program.reading().used_bytes;
         if last.is_none_or(|last| last.total != total) {
             let applies = HostMemory::find().ceilings().iter().any(|it| it.total == total);
-            *self = Self { seen: shortage, applies, first_used: used, cap_max: u64::MAX, ..Self::default() };
+            *self = Self { seen: self.seen, applies, first_used: used, cap_max: u64::MAX, ..Self::default() };
         }
         if !self.applies {
             return;
         }
-        let ceiling = Ceiling { total, available };
         let may_wait = used < floor && (self.wait.is_none() || self.is_waiting());
         if may_wait {
             (self.first_used, self.cap_max, self.growth.added) = (used, u64::MAX, 0);
@@ -70,12 +97,10 @@ impl Restraint {
             let must_wait = ceiling.left() < ceiling.slack() / 2 && (self.wait.is_some() || added.is_some());
             self.wait = must_wait.then_some(best);
         }
-        let written =
-            (ceiling.left() == 0).then(|| self.files.measure(program.processes().flat_map(tmpfs::written_by)));
-        let added = added.map(|pages| pages * PAGE).max(written.flatten());
-        // A lone grower so ends before blades refuse everyone, and many small ones before nothing is left.
-        if added.is_some_and(|bytes| bytes > available - available.min(ceiling.slack()) / 2) {
-            program.fail(Failure::HostIsFull);
+        end_if_grown(added.map(|pages| pages * PAGE), ceiling, program);
+        let written = program.processes().filter_map(proc::written_bytes).sum();
+        if self.written.replace(written).is_some_and(|last| written >= last + WRITTEN_MIN) && ceiling.left() == 0 {
+            self.watched_until = Some(Instant::now() + WATCH);
         }
     }
 
@@ -92,6 +117,14 @@ impl Restraint {
     /// Whether an eviction could take more of a short host than it frees.
     pub fn eviction_costs(&self) -> bool {
         self.seen.is_some_and(|it| it.holds_remote_memory)
+    }
+}
+
+/// Ends a task that has just added to these bytes, if they are too many. A lone grower so ends before blades refuse everyone, and many
+/// small ones before nothing is left.
+fn end_if_grown(added: Option<u64>, ceiling: Ceiling, program: &ProcessTree) {
+    if added.is_some_and(|bytes| bytes > ceiling.available - ceiling.available.min(ceiling.slack()) / 2) {
+        program.fail(Failure::HostIsFull);
     }
 }
 

@@ -169,7 +169,7 @@ impl Sizing {
         program.pager().set_in_sized_pool(seat.is_sized());
         // Fixed caps may add up to more than a pool without a set size has.
         let kept = if self.cap.is_range() || seat.is_sized() { self.cap.floor_bytes() } else { 0 };
-        self.restraint.follow(page.shortage(), kept, program);
+        let mut next = self.restraint.follow(page.shortage(), kept, program);
         if let Some(cap) = page.cap().filter(|cap| *cap != self.cap) {
             self.change(cap, page.paging().cap_bytes, program);
         }
@@ -180,9 +180,9 @@ impl Sizing {
         if self.is_queued() && (seat.may_start() || self.limiter.is_none() || program.will_hear_end()) {
             self.leave_queue(task);
         }
-        let (mut limit, mut next) = (cap.max_bytes().unwrap_or(BYTES_MAX), Duration::MAX);
+        let mut limit = cap.max_bytes().unwrap_or(BYTES_MAX);
         if let Some(limiter) = &mut self.limiter {
-            next = limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy());
+            next = next.min(limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy()));
             limit = limit.min(limiter.auto.map_or(limiter.room.max(floor), |auto| whole(auto.cap)));
         }
         limit = limit.min(self.restraint.cap_max()).min(self.cap_max);

@@ -23,6 +23,8 @@ const TOLERANCE_MIN: i64 = 4096;
 const PERIOD_BUSY: Duration = Duration::from_millis(4);
 const PERIOD_IDLE: Duration = Duration::from_millis(16);
 const REST_PER_COUNT: u32 = 10;
+/// All the faults of a process count if it is this young when it is first seen.
+const YOUTH: Duration = Duration::from_secs(1);
 /// If no page leaves for this long and the rack is not the cause, eviction may need the program to run. The debt is then forgiven.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A hold ends by itself unless it is renewed, since a read of `/proc` can wait for a held process.
@@ -38,6 +40,8 @@ pub struct Overrun {
     faults: u64,
     due: Instant,
     pub suspected: i64,
+    /// The part of that which the last count has added.
+    added: i64,
     debt: i64,
     /// The charged pages at the last look, and when a held program last came nearer to running again.
     charged: i64,
@@ -46,8 +50,8 @@ pub struct Overrun {
 
 impl Overrun {
     pub fn new() -> Self {
-        let (counts, faults, suspected, debt, charged, progressed) = Default::default();
-        Self { counts, faults, due: Instant::now(), suspected, debt, charged, progressed }
+        let (counts, faults, suspected, added, debt, charged, progressed) = Default::default();
+        Self { counts, faults, due: Instant::now(), suspected, added, debt, charged, progressed }
     }
 
     /// Holds or releases the program if a look is due, and returns the time until the next.
@@ -55,6 +59,7 @@ impl Overrun {
         let (budget, now) = (&pager.ledger.budget, Instant::now());
         if budget.shared() + self.debt <= tolerance(budget) && self.progressed.is_none() {
             self.counts.clear();
+            self.added = 0;
             return Duration::MAX;
         }
         if now >= self.due {
@@ -67,7 +72,12 @@ impl Overrun {
 
     /// Whether only a measurement can avert or end a hold.
     pub fn is_urgent(&self, budget: &Budget) -> bool {
-        self.suspected > tolerance(budget) / 4
+        self.suspected > tolerance(budget) / 4 && !self.forbids_measurement(budget)
+    }
+
+    /// Whether the program copies so fast that it could go far past its cap while the thread measures, and so must be held first.
+    pub fn forbids_measurement(&self, budget: &Budget) -> bool {
+        !self.is_on() && self.added > tolerance(budget) / 16
     }
 
     /// Whether the program is held.
@@ -75,7 +85,7 @@ impl Overrun {
         self.progressed.is_some()
     }
 
-    /// Records that a measurement, which began when so many pages were `suspected`, has found so many `copies`.
+    /// Records that a measurement, which accounts for so many `suspected` pages, has found so many `copies`.
     pub fn settle(&mut self, pager: &Pager, suspected: i64, copies: i64) {
         self.suspected = (self.suspected - suspected).max(0);
         (self.debt, self.charged) = (self.debt + copies, self.charged + copies);
@@ -90,28 +100,30 @@ impl Overrun {
             let read = || Some((spent, proc::minor_faults(process)?));
             let before = last.get(&process).copied();
             let Some(now) = before.filter(|it| it.0 == spent).or_else(read) else { continue };
-            added += before.map_or(0, |it| now.1.saturating_sub(it.1));
+            let first = if space.began.elapsed() < YOUTH { 0 } else { now.1 };
+            added += now.1.saturating_sub(before.map_or(first, |it| it.1));
             has_run |= before != Some(now);
             self.counts.insert(process, now);
         }
         let served = pager.totals.faults.load(Relaxed);
         let added = added.saturating_sub(served - std::mem::replace(&mut self.faults, served));
-        self.suspected = (self.suspected + added.cast_signed()).min(pager.ledger.budget.shared());
+        self.added = added.cast_signed().min(pager.ledger.budget.shared() - self.suspected);
+        self.suspected += self.added;
         has_run
     }
 
     fn judge(&mut self, pager: &Pager) {
         let (budget, now) = (&pager.ledger.budget, Instant::now());
         let gone = (std::mem::replace(&mut self.charged, budget.charged()) - self.charged).max(0);
+        self.debt = (self.debt - gone).min(budget.excess()).max(0);
         // A borrower has its pool's spare room for the asking.
-        let beyond = budget.excess() - (budget.reach() - budget.cap());
-        self.debt = (self.debt - gone).min(beyond).max(0);
+        let room = (budget.reach() - budget.used()).max(0);
         let since = self.progressed.filter(|_| gone == 0 && !pager.is_eviction_waiting()).unwrap_or(now);
         if now - since >= PATIENCE {
             (self.debt, self.suspected) = (0, 0);
         }
         let most = if self.is_on() { tolerance(budget) / 2 } else { tolerance(budget) };
-        let progressed = Some(since).filter(|_| self.debt.min(beyond) + self.suspected > most);
+        let progressed = Some(since).filter(|_| self.debt + self.suspected - room > most);
         *lock(&pager.sharing.held_until) = progressed.map(|_| now + HOLD);
         if std::mem::replace(&mut self.progressed, progressed).is_some() != self.is_on() {
             ring(&pager.ledger.alarm);

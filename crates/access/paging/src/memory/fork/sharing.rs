@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-use fatewire_sys::proc;
+use fatewire_sys::{priority, proc};
 
 use super::overrun::Overrun;
 use crate::cap::budget::Budget;
@@ -84,6 +84,8 @@ impl Sharing {
     fn follow(&self, pager: &Arc<Pager>) {
         let (budget, mut least, mut period) = (&pager.ledger.budget, PERIOD_MIN, PERIOD_MIN);
         let mut overrun = Overrun::new();
+        // The processes that copy may have every core. If this fails, they are only held later.
+        let _ = priority::shorten_slices(Duration::from_micros(100));
         while !pager.servers.is_shut_down() {
             self.is_resting.store(false, Relaxed);
             self.is_called.store(true, Relaxed);
@@ -96,7 +98,10 @@ impl Sharing {
                     self.unshared_at.store(changes[0], Relaxed);
                 }
                 let error = measured.map(|count| budget.correct_shared(count, changes, error_max(budget)));
-                error.into_iter().for_each(|copies| overrun.settle(pager, suspected, copies));
+                // One that a fork has overtaken finds only some of the copies.
+                let is_whole = budget.sharing_changes()[0] == changes[0];
+                let found = |copies: i64| if is_whole { suspected } else { copies.clamp(0, suspected) };
+                error.into_iter().for_each(|copies| overrun.settle(pager, found(copies), copies));
                 least = (began.elapsed() * PERIOD_PER_COST).max(PERIOD_MIN);
                 let is_steady = error.is_some_and(|error| error.abs() <= error_max(budget) / 2);
                 period = if is_steady { (period * 3 / 2).clamp(least, PERIOD_MAX.max(least * 10)) } else { least };
@@ -109,7 +114,7 @@ impl Sharing {
             if rests && !pager.servers.is_shut_down() {
                 overrun = Overrun::new();
                 std::thread::park();
-            } else if !overrun.is_urgent(budget) {
+            } else if period > least && !overrun.is_urgent(budget) {
                 pause(pager, &mut overrun, period.saturating_sub(least), || self.is_called.load(Relaxed));
             }
         }
@@ -120,9 +125,12 @@ impl Sharing {
 fn pause(pager: &Pager, overrun: &mut Overrun, span: Duration, is_called: impl Fn() -> bool) {
     let began = Instant::now();
     while !pager.servers.is_shut_down() {
-        std::thread::park_timeout(overrun.look(pager).min(span.saturating_sub(began.elapsed())));
+        let left = span.checked_sub(began.elapsed()).filter(|it| !it.is_zero());
+        let look = overrun.look(pager);
+        std::thread::park_timeout(left.map_or(look.min(PERIOD_MIN), |left| left.min(look)));
         overrun.look(pager);
-        if began.elapsed() >= span || is_called() || overrun.is_urgent(&pager.ledger.budget) {
+        let (budget, is_due) = (&pager.ledger.budget, began.elapsed() >= span || is_called());
+        if (is_due && !overrun.forbids_measurement(budget)) || overrun.is_urgent(budget) {
             return;
         }
     }

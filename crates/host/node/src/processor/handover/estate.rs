@@ -21,6 +21,9 @@ use std::io::{self, Read, Seek, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 
+// A handover is refused before its `exec` only if the protocols differ. Those up to this one all have this layout of the ledger.
+const _: () = assert!(fatewire_pool::Ledger::VERSION == 0 || PROTOCOL_VERSION > 7, "a new ledger needs a new protocol");
+
 /// The number of a descriptor that is handed over.
 pub(in crate::processor) type Number = u32;
 
