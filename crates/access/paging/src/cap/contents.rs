@@ -1,7 +1,7 @@
 //! Counts the pages that a program would have natively, by their contents.
 //!
-//! A page of zeros may be the pager's guess, and does not count. Forked processes that have the same contents at the same
-//! address may have shared that page until it was paged, so it counts once. Reading a page is slow, so samples come first.
+//! A page of zeros may be the pager's guess, and does not count. Processes that have the same contents at the same
+//! address may have shared that page since a fork, until it was paged or they moved, so it counts once. Reading a page is slow, so samples come first.
 #![allow(clippy::cast_precision_loss, reason = "counts of pages are far below 2^52")]
 
 use std::collections::BTreeMap;
@@ -31,13 +31,15 @@ const SLOT_WEIGHT: f64 = 0.5;
 
 /// Whether the pages in the task's tables count for more than `limit`.
 pub fn are_more_than(pager: &Pager, limit: u64) -> bool {
-    let (families, limit) = (families(pager), limit as f64);
+    let spaces = pager.all_spaces().into_iter().map(Holder::Space);
+    let holders = Vec::from_iter(spaces.chain(pager.objects.all().into_iter().map(Holder::Object)));
+    let (chunks, limit) = (chunks(&holders), limit as f64);
     // The pages at one address are drawn together, which makes a sample that much less certain.
-    let members = families.iter().map(Vec::len).max().unwrap_or(1) as f64;
+    let members = chunks.values().map(Vec::len).max().unwrap_or(1) as f64;
     let mut share = SAMPLE_FIRST * members / limit;
     loop {
         let mut sample = Sample { pager, share: share.min(1.0), seed: RandomState::new(), contents: 0, slots: 0 };
-        families.iter().for_each(|family| sample.add(family));
+        chunks.iter().for_each(|((_, number), holders)| sample.add(*number, holders));
         let pages = (sample.contents as f64).max(sample.slots as f64 * SLOT_WEIGHT) / sample.share;
         if share >= 1.0 || pages <= limit || pages > limit + DEVIATIONS * (limit * members / share).sqrt() {
             return pages > limit;
@@ -46,14 +48,16 @@ pub fn are_more_than(pager: &Pager, limit: u64) -> bool {
     }
 }
 
-/// The holders of tables, with those together that may have shared pages.
-fn families(pager: &Pager) -> Vec<Vec<Holder>> {
-    let mut families = BTreeMap::<_, Vec<_>>::new();
-    for space in pager.all_spaces() {
-        let family = space.family.get().map_or(Arc::as_ptr(&space).addr(), |it| Arc::as_ptr(it).addr());
-        families.entry(family).or_default().push(Holder::Space(space));
+/// The holders that have each chunk, by its number. An object's numbers are its own, and so come with its place.
+fn chunks(holders: &[Holder]) -> BTreeMap<(Option<usize>, u64), Vec<&Holder>> {
+    let mut chunks = BTreeMap::<_, Vec<_>>::new();
+    for (place, holder) in holders.iter().enumerate() {
+        let next = |from: u64| holder.with_table(|table| table.next_chunk(from));
+        for number in std::iter::successors(next(0), |number| next(number + 1)) {
+            chunks.entry((matches!(holder, Holder::Object(_)).then_some(place), number)).or_default().push(holder);
+        }
     }
-    families.into_values().chain(pager.objects.all().into_iter().map(|it| vec![Holder::Object(it)])).collect()
+    chunks
 }
 
 enum Holder {
@@ -95,20 +99,13 @@ struct Sample<'a> {
 }
 
 impl Sample<'_> {
-    fn add(&mut self, family: &[Holder]) {
-        let next = |from: u64| family.iter().filter_map(|it| it.with_table(|table| table.next_chunk(from))).min();
-        for number in std::iter::successors(next(0), |number| next(number + 1)) {
-            let is_drawn = |page: &u64| self.seed.hash_one(page) as f64 <= self.share * u64::MAX as f64;
-            let pages = Vec::from_iter((number * CHUNK_PAGES..(number + 1) * CHUNK_PAGES).filter(is_drawn));
-            self.add_pages(family, &pages);
-        }
-    }
-
-    fn add_pages(&mut self, family: &[Holder], pages: &[u64]) {
+    fn add(&mut self, number: u64, holders: &[&Holder]) {
+        let is_drawn = |page: &u64| self.seed.hash_one(page) as f64 <= self.share * u64::MAX as f64;
+        let pages = Vec::from_iter((number * CHUNK_PAGES..(number + 1) * CHUNK_PAGES).filter(is_drawn));
         let (mut contents, mut slots) = (Vec::new(), Vec::new());
-        for holder in family {
+        for holder in holders {
             let mut memory = None;
-            for &page in pages {
+            for &page in &pages {
                 let stored = |table: &mut Table| {
                     let entry = table.get(page);
                     (entry, entry.slot.map(|slot| lock(&self.pager.ledger.slots).digest(slot)))
