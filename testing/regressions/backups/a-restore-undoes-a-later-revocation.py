@@ -1,17 +1,7 @@
 """A key that `credentials --revoke` has ended must stay ended through a restore.
 
-Promise: even after every folder has gone back, "a new `credentials --revoke` ends every earlier credential" (docs/restoring.md).
-
-The cluster loses its disks, and starts afresh with its secret. The operator revokes a tenant's stolen key, and then restores the
-backup. The stolen key works again.
-
-Cause (read): `Restore::revoke` (crates/fatewire/src/backup/restore.rs) commits the backup's generation, which is that of the stolen
-key. It is taken if it is above the rack's (crates/core/control-state/src/policy.rs, `revoke`), which has counted from zero again by
-a random step. So one revocation before the backup is enough half of the time, and the script makes twelve.
-
-CONTROL=1 revokes the key after the restore."""
-# expected to fail: After a cluster has lost its log, `restore` can bring back a key that was revoked since.
-# loss: security
+The cluster loses its disks, and starts afresh with its secret. The operator revokes a stolen key, and then restores a backup in which
+that key is the present one. CONTROL=1 revokes it after the restore."""
 
 import shutil
 

@@ -1,18 +1,6 @@
 """After `--revoke` and then `stop`, nothing of a service's still works, also if it came from another cluster's backup.
 
-Promise: after a revocation, services "can detach nothing more", and `stop` ends those that are not trusted (docs/tenants.md).
-
-The tenant's credentials had been revoked in the old cluster before the service was detached. It is restored into a new cluster,
-where they are revoked again. The service then restarts, and is given credentials of the present generation. A copy of those deletes
-a volume after the service has been stopped.
-
-Cause (read): each start gets the lesser of the rack's generation and the launch's (crates/core/processor/src/services.rs,
-`keep_services`). `restore` keeps the old cluster's in the launch, and a new cluster counts from zero by random steps. So one earlier
-revocation is enough half of the time, and the script makes twelve.
-
-CONTROL=1 revokes nothing in the old cluster."""
-# expected to fail: A service that was restored into a new cluster can get fresh credentials by restarting after `--revoke`.
-# loss: security
+The old cluster had revoked the tenant's credentials twelve times, so its generation is above the new one's. CONTROL=1 revokes none there."""
 
 from harness import CONTROL, Rack, main, until
 

@@ -1,16 +1,6 @@
 """A restored service must not start on another cluster's volume, also if that mount was no service and so is not in the backup.
 
-Promise: a restored service starts "only beside the mounts that it has used" (docs/backups.md).
-
-A service writes to another tenant's plain `volume mount`. The whole backup is tried out in a second cluster on the same host.
-`restore` exits with 0, and the service there writes to the live cluster's volume.
-
-Cause (read): `finish` (crates/fatewire/src/backup/restore.rs) holds such a service back only if a saved mount has not started. Its
-start then accepts any cluster's volume on the folder (crates/access/service/src/needs.rs, `first_bare`).
-
-CONTROL=1 makes the mount a service."""
-# expected to fail: A backup that is tried out beside its cluster starts a service on the live cluster's volume, if that is another tenant's mount and no service.
-# loss: wrong answer
+The whole backup is tried out in a second cluster on the same host. CONTROL=1 makes the mount a service."""
 
 from harness import CONTROL, Rack, main, until, wait
 

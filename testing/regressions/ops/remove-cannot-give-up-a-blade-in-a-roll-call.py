@@ -1,16 +1,7 @@
 """`remove` must give up a storage blade that a cold start waits for, or refuse at once and name the way on.
 
-Promise: "`proceed` gives up all of them, and `declare-dead` or `remove` gives up one" (docs/controller.md).
-
-A storage blade with one of a volume's two copies does not return after `down`. `remove` then prints "still holds 8.0 MiB" for a
-minute and fails, and the whole rack still serves nothing.
-
-Cause (read): `remove` first waits for a drain (crates/fatewire/src/operate/parts.rs, `remove`), but a held rack opens no volume,
-and only the `Remove` command that follows strikes the blade from the roll (crates/core/control-state/src/parts.rs:426).
-
-CONTROL=1 has the volume on the other blades."""
+The blade has one of a volume's two copies, and does not return after `down`. CONTROL=1 has the volume on the other blades."""
 # id: ops-14 at 27a980e6
-# expected to fail: `remove` fails after a minute, and the rack stays held.
 
 import time
 

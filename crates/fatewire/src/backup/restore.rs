@@ -10,17 +10,21 @@ use super::selection::Selection;
 use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, show_time, title, working};
 use crate::cli::{Global, complain};
 use crate::operate::Session;
+use crate::operate::revocation::revocations;
 use crate::tasks::detach::await_first_attempt;
 use anyhow::{Context, anyhow, bail, ensure};
 use fatewire_cluster::ready;
 use fatewire_control_state::inventory::{Inventory, SavedService};
 use fatewire_control_state::query::{Answer, Listing, Query};
 use fatewire_control_state::status::{PartHealth, RegionStatus};
+use fatewire_files::is_volume;
 use fatewire_net::Keyring;
+use fatewire_sys::mount::device_number;
 use fatewire_wire::RackId;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Command, NewRegion, Quota, QuotaChange, Refusal, RegionName, Reply};
 use fatewire_wire::cut::NewCut;
+use fatewire_wire::pass::{EVERY_TENANT, generation_in, next_generation};
 use fatewire_wire::restore::{Past, Record, STAGED, Staged, staged_in};
 use fatewire_wire::service::{NewService, Workload};
 use fatewire_wire::view::PartKind;
@@ -133,6 +137,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     // Another secret has ended the old credentials already.
     if saved_cluster == cluster(&restore.session) {
         restore.revoke(global, &racks)?;
+    } else {
+        racks.iter_mut().for_each(|saved| restore.adopt_generations(saved));
     }
     racks.iter().try_for_each(|saved| restore.put_classes_and_users(saved.rack, &saved.inventory))?;
     restore.doubt_users(&racks)?;
@@ -385,13 +391,47 @@ impl Restore {
 
     /// Repeats the backup's revocations in every rack, also with `--rack`.
     fn revoke(&mut self, global: &Global, racks: &[SavedRack]) -> anyhow::Result<()> {
-        let generations: BTreeSet<_> = racks.iter().flat_map(|it| it.inventory.generations.clone()).collect();
-        for (tenant, generation) in generations {
-            for rack in Session::open_to_all_racks(&Global { rack: None, ..global.clone() })?.racks {
-                self.session.commit(rack, Command::Revoke { tenant: tenant.clone(), generation })?;
+        let all_racks = Session::open_to_all_racks(&Global { rack: None, ..global.clone() })?.racks;
+        let present =
+            all_racks.iter().map(|rack| revocations(&mut self.session, *rack)).collect::<anyhow::Result<Vec<_>>>()?;
+        let saved = Vec::from_iter(racks.iter().map(|it| it.inventory.generations.clone()));
+        let latest = |all: &[_], tenant| all.iter().map(|it| generation_in(it, tenant)).max().unwrap_or(0);
+        // That of every tenant comes last, or an interrupted command would hide the others from its repeat.
+        let tenants: BTreeSet<_> =
+            saved.iter().chain(&present).flat_map(BTreeMap::keys).map(|it| (it == EVERY_TENANT, it)).collect();
+        for (_, tenant) in tenants {
+            let (mut generation, own) = (latest(&saved, tenant), latest(&present, tenant));
+            // A new log counts from zero, so the key that it has revoked may be the backup's.
+            if 0 < own && own < generation {
+                generation = next_generation(generation, rand::random());
+                let whose = if tenant == EVERY_TENANT { "every tenant".to_owned() } else { format!("tenant {tenant}") };
+                complain(&format!(
+                    "{whose} needs new credentials, since both the backup and the cluster have revoked some"
+                ));
+            }
+            for rack in all_racks.iter().filter(|_| generation > 0) {
+                self.session.commit(*rack, Command::Revoke { tenant: tenant.clone(), generation })?;
             }
         }
         Ok(())
+    }
+
+    /// Gives the services of another cluster this one's generation of credentials, unless a revocation had ended theirs.
+    fn adopt_generations(&self, SavedRack { rack, inventory, .. }: &mut SavedRack) {
+        for SavedService { tenant, launch, .. } in &mut inventory.services {
+            let was_current = launch.generation >= generation_in(&inventory.generations, tenant);
+            launch.generation = if was_current { generation_in(&self.before[rack].generations, tenant) } else { 0 };
+        }
+    }
+
+    /// A folder of the service's on which this host has a volume of another cluster.
+    fn foreign_mount(&self, service: &SavedService) -> Option<PathBuf> {
+        let Workload::Run(_, program) = &service.launch.workload else { return None };
+        let is_foreign = |device| {
+            is_volume(device) && matches!(fatewire_mount::volume_on(&self.session.config.folder, device), Ok(None))
+        };
+        let mut folders = program.folders.iter().flatten().map(|it| PathBuf::from(&it.0));
+        folders.find(|it| uses_unnamed_mount(service) && device_number(it).is_ok_and(is_foreign))
     }
 
     fn put_classes_and_users(&mut self, rack: RackId, saved: &Inventory) -> anyhow::Result<()> {
@@ -548,6 +588,8 @@ impl Restore {
                 Start::Refused(anyhow!(
                     "the backup does not say on which host it used its mounts; detach it again there"
                 ))
+            } else if let Some(folder) = self.foreign_mount(service) {
+                Start::Refused(anyhow!("it works on {folder:?}, where another cluster has a volume mounted"))
             } else if let Some(volume) = lacking {
                 Start::Refused(anyhow!("the backup lacks its volume {volume}; put one in place, and start it yourself"))
             } else {

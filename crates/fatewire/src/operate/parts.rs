@@ -272,6 +272,12 @@ pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
         Some(found) if found.tasks > 0 => {
             bail!("{part} still runs tasks; `fatewire drain {part}` keeps new ones away until they end or are stopped")
         }
+        Some(found)
+            if found.groups > 0
+                && let Some(why) = status.racks.iter().find_map(|it| it.held.as_ref()) =>
+        {
+            bail!("{part} has copies, which cannot move yet: {why}")
+        }
         Some(found) if is_in_rack(found) => {
             // A dead switch has nothing to hand over, and the rack may have no other to take it.
             if (found.kind, found.state) != (PartKind::Switch, PartHealth::Dead) {

@@ -43,7 +43,7 @@ pub fn spread_revocation_of_all(global: &Global) -> anyhow::Result<()> {
 }
 
 /// What a majority says of a rack's revocations.
-fn revocations(session: &mut Session, rack: RackId) -> anyhow::Result<BTreeMap<String, Generation>> {
+pub fn revocations(session: &mut Session, rack: RackId) -> anyhow::Result<BTreeMap<String, Generation>> {
     revocations_in(session.client.query_majority(rack, Query::Revocations)?)
 }
 
