@@ -21,5 +21,15 @@ A probe is two segments of one byte, since Linux delays the acknowledgement of o
 
 **The cost.** Each write over TCP takes a lock and updates a map. One that follows another connection's to the same bytes is read whole, and waits a round trip and about a millisecond. Unix sockets show a hang-up at once, and pay nothing.
 
+These are three alternating runs of checked builds over loopback, on four cores of a busy machine. fio had four connections, each 16 deep, that all wrote the same 256 MiB. The newer build had other fixes too.
+
+| Load | Before | After |
+| --- | --- | --- |
+| Two connections write one page in turn, median | 0.05 to 0.08 ms | 1.24 to 1.26 ms |
+| Two connections write a page each, median | 0.07 to 0.09 ms | 0.06 to 0.09 ms |
+| Random 4 KiB, thousands a second | 142 to 163 | 106 to 123 |
+| The same with Zipf 1.1 | 148 to 202 | 126 to 133 |
+| Random 1 MiB, MiB a second | 1,645 to 2,382 | 1,150 to 1,288 |
+
 **What is left.** A proxy acknowledges for its client. A client that sends a disconnect command behind a long write, and goes on elsewhere without waiting for the close, has asked for that write to land.
 The older guesses stay for those cases, and for a client that moves to another export. `--exclusive` is exact for all three.
