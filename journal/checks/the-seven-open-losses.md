@@ -13,7 +13,9 @@ The scripts are in `testing/regressions`, and are expected to fail.
 | Without the gate, a call is cut short, or resumed on another file | `tracer/an-ignored-signal-tears-a-write-to-a-terminal`, `a-resumed-call-races-with-a-rings-close` (new) | [Ptrace wakes a thread for ignored signals](../decisions/the-tracer-has-a-lookout.md#what-has-no-fix), and a restart looks its descriptor up again. | The gate has neither. A resumed call whose file is seen to have gone fails with `EBADF`. |
 | A dead process keeps a shared robust mutex | `pager/a-crowded-process-keeps-its-shared-mutex` (new) | Locking takes no system call, and the kernel [waits for no page at a death](../bugs/pager/a-killed-task-kept-its-mutex.md). The README's case, which needed no race, is fixed. | Every list that the pager has seen in use stays local. |
 
-Four parts are open for their cost, and not for want of a way. None of these was built:
+Later, [the first was fixed](../decisions/a-write-proves-that-its-client-is-there.md), and so were [two of a dead mount's four cases](../decisions/a-dead-mounts-holders.md).
+
+Four parts were open for their cost, and not for want of a way. None of these had been built:
 
 - A traced read of `pagemap` below 64 TiB would be exact with a stop at every `pread` and `lseek`, of any file.
 - A resumed call on a pipe or a socket would be exact on a second descriptor.

@@ -59,7 +59,7 @@ The cost is that any local user who can map a file there can keep the mount from
 
 | Left open | Why |
 | --- | --- |
-| Listings and `stat` in an open folder, after such a restart | See above. A BPF security hook could refuse lookups on a dead device, on kernels that have those. It was not tried. |
-| Another host | The rack cannot tell a host that is off from one whose processes of the cluster have all died. Waiting for its release would make every loss of a host need an operator. Two scripts show it, for a mapped page and for an open folder. |
+| Listings and `stat` in an open folder, after such a restart | See above. A BPF security hook could refuse lookups on a dead device, on kernels that have those. [That could not be tested](../../decisions/a-dead-mounts-holders.md). |
+| Another host, [unless it can ask the first](../../decisions/a-dead-mounts-holders.md) | The rack cannot tell a host that is off from one whose processes of the cluster have all died. Waiting for its release would make every loss of a host need an operator. |
 | Ordinary users and the library, if the processor blade is not root | Nothing that they can ask may read the list. |
 | The whole cache, if the mount, its guard and every processor blade of the host die together | Only a process can shut ext4 down, and the kernel allows every open once a watcher has gone. One more watcher would only add one more process to kill. |

@@ -1,13 +1,6 @@
-# expected to fail: A failed program that has opened no file on a `volume mount` can still rename and remove files there in its grace, through an overlay.
-# loss: a failed task's change takes effect
-"""A program's group fails. In its grace it renames a file through an overlay whose upper layer is on a `volume mount`, and that works.
+"""A program with a grace has failed. It must not change a `volume mount` through an overlay whose upper layer lies there.
 
-Promise (docs/specification.md): a failed program keeps its grace only if it can change no volume then.
-
-Cause (read, and borne out by the control): `cut_off` and `can_change_volumes` in crates/access/files/src/reach.rs look only at mounts of
-the volume itself. An overlay writes through a private copy of one, which no table lists.
-
-CONTROL=1 renames the file on the volume's own folder, which gives EROFS."""
+CONTROL=1 has it go by the volume's own path."""
 
 import sys
 

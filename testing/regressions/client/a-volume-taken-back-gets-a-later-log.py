@@ -1,16 +1,5 @@
-# expected to fail: A mapped SQLite database that is taken back to a snapshot gets the log that a stopped task has left beside PATH. That corrupts it.
-# loss: lost data
-"""A service with a mapped SQLite database is stopped, and its volume is taken back to a snapshot as docs/snapshots.md says.
-The next reader finds a corrupt database.
-
-Promise (docs/snapshots.md): a snapshot of such a volume has whole transactions. "To take a volume back to a snapshot, stop its
-tasks, delete it, and clone the snapshot under its name."
-
-`stop` ends the program by SIGTERM, so its write-ahead log stays beside PATH. The rack knows that, but forgets it with the volume.
-Nothing refuses or mentions the log, and SQLite applies its pages to the older database.
-
-Cause (read, and borne out by the control): crates/core/control-state/src/journals.rs keeps a journal's place only by region.
-`Journals::admit` in crates/access/files/src/journals.rs lets SQLite at a journal of which the rack has no record.
+"""A service with a mapped SQLite database is stopped, which leaves its write-ahead log beside PATH. Its volume is taken back to a
+snapshot as docs/snapshots.md says. The next reader must not get that log's pages.
 
 CONTROL=1 maps the new volume in another folder."""
 

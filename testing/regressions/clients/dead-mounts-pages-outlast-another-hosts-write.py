@@ -1,7 +1,7 @@
-# expected to fail: A program outside `run` reads old data from the mapped pages of a dead `volume mount`, once another host has written the volume.
-# loss: old data
-"""A program has mapped a file of a mount on one host. The mount is killed, and another host changes that file.
-The program must then get the new bytes or SIGBUS. CONTROL=1 changes the file through the first mount, and kills nothing."""
+"""A program has mapped a file of a mount on one host. The mount is killed, and another host is to change that file. That must be refused
+with the program's name until it has ended, or the program must get the new bytes or SIGBUS.
+
+CONTROL=1 changes the file through the first mount, and kills nothing."""
 
 import os
 import signal
@@ -49,7 +49,11 @@ def test():
         if not CONTROL:
             send(rack.task("first")["pid"], signal.SIGKILL)
             until("the mount's failure", lambda: rack.task("first")["state"] == "failed", 10)
-            mount("b", second)
+            if (done := rack["b"].attempt("volume", "mount", "data", second, "--name", "second")).returncode:
+                export = rack["b"].attempt("export", "data")
+                reader.kill(), reader.wait()
+                mount("b", second), rack("stop", "second")
+                return any(f"{reader.pid} (python3)" not in it.stderr for it in (done, export)), f"refusals: {done.stderr} {export.stderr}"
         write(first if CONTROL else second, "newer")
         found = read()
         reader.kill()

@@ -1,19 +1,9 @@
-"""A service that names a mounted volume by its path is placed on another host, and syncs its data to the bare folder there. Nothing says so.
-
-Host a has the mount. Its processor blade has no room for the service's `--local`, so `run --detach` starts the service on host b, where the
-folder is empty. The service finds none of the volume's files, what it syncs never reaches the volume, and `status` says `healthy`.
-
-Promises: an unmodified service keeps the data that it has synced to a volume's folder. docs/services.md says that such a service stays on its
-host if "a processor blade has room", and does not say what happens otherwise. A refusal, or a wait with its reason, would do.
-
-Cause (read): `preferred_host` (control-state/src/services/hosts.rs:154) is only a preference, and the other host is not asked whether the
-tenant's mounts' folders are bare there.
+"""A service names a mounted volume by its path. Host a has the mount, and no room for the service's `--local`. The service must be refused
+or wait, and not sync its data to the bare folder on host b.
 
 CONTROL=1 asks for a cap that fits host a.
 """
 # id: recover-6 at 27a980e6
-# expected to fail: A service syncs to a mount's bare folder on another host, under `healthy` (K70). The manual admits the placement, but not the result.
-# loss: lost data
 
 import os
 

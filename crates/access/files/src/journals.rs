@@ -2,7 +2,7 @@
 //!
 //! SQLite keeps that in a second file, beside the path of the database, where tasks in other folders or on other hosts miss it.
 //! It is known by the bytes that it locks. The rack is told the path before a journal can matter, and refuses any other until
-//! there is none.
+//! there is none. It also refuses a journal that it was not told of.
 
 use crate::journal_files::{JournalFiles, Turn};
 use crate::mount_table::is_volume;
@@ -124,6 +124,10 @@ impl Journals {
             self.explain("SQLite is busy with another volume at that path, and they would share a journal; give each its own path");
             return Ok(false);
         };
+        // Its turn keeps other volumes' journals from appearing later. One of its own volume's may be going meanwhile.
+        if !self.turns.contains_key(&lock.owner) && self.files.are_hot() {
+            self.note(Journal::Found).or_else(|error| if self.files.are_hot() { Err(error) } else { Ok(()) })?;
+        }
         self.note(journal)?;
         self.turns.insert(lock.owner, turn);
         self.writer = lock.is_exclusive.then_some(lock.owner).or(self.writer);

@@ -32,9 +32,20 @@ impl Hold {
 
 /// Makes the volumes read-only in this process's namespace, as far as it can. That must be the task's own.
 pub(crate) fn cut_off() {
-    for root in Mount::list().unwrap_or_default().iter().filter(|it| it.is_volume()).filter_map(Mount::open) {
+    let mounts = Mount::list().unwrap_or_default();
+    for root in mounts.iter().filter(|it| it.is_volume() || may_overlay_volume(it, &mounts)).filter_map(Mount::open) {
         let _ = make_read_only(root);
     }
+}
+
+/// Whether `mount` is an overlay that may write to a volume among this process's `own` mounts.
+fn may_overlay_volume(mount: &Mount, own: &[Mount]) -> bool {
+    mount.upper.as_ref().is_some_and(|upper| {
+        let volumes = Vec::from_iter(own.iter().filter(|it| it.is_volume()));
+        let real = || upper.canonicalize().ok().filter(|_| upper.is_absolute());
+        volumes.iter().any(|it| upper.starts_with(&it.path))
+            || !volumes.is_empty() && real().is_none_or(|real| volumes.iter().any(|it| real.starts_with(&it.path)))
+    })
 }
 
 /// Whether one of `processes` may have a path to a live volume through which it can write.
@@ -45,10 +56,13 @@ pub fn can_change_volumes(processes: impl IntoIterator<Item = Pid>) -> bool {
             .zip(identity(format!("/proc/{pid}/root")))
             .is_none_or(|it| seen.insert(it))
     };
+    let own = Mount::list().unwrap_or_default();
     processes.into_iter().filter(is_new).any(|pid| {
         let is_dead = |it: &Mount| open_in(pid, &it.path).is_some_and(|root| it.is_at(&root) && is_shut_down(&root));
         match Mount::list_of(pid) {
-            Ok(mounts) => mounts.iter().any(|it| !it.is_read_only && it.is_volume() && !is_dead(it)),
+            Ok(mounts) => mounts
+                .iter()
+                .any(|it| !it.is_read_only && (it.is_volume() && !is_dead(it) || may_overlay_volume(it, &own))),
             // These mean that the process has ended.
             Err(error) => !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EINVAL | libc::ESRCH)),
         }

@@ -19,7 +19,7 @@ const STALLED_INPUT_BYTES: usize = 32 << 20;
 
 enum Phase {
     Handshake(Handshake),
-    Transmission(Transmission),
+    Transmission(Box<Transmission>),
     /// No more input is processed. The session ends once its remaining output has been sent.
     Over,
 }
@@ -183,7 +183,7 @@ impl Session {
                 Step::Transmit(terms) => {
                     let export = catalog.exports[terms.export].current();
                     pages.attach(&export);
-                    self.phase = Phase::Transmission(Transmission::new(export, terms));
+                    self.phase = Phase::Transmission(Transmission::new(export, terms).into());
                 }
             }
         }

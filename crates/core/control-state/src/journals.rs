@@ -2,7 +2,7 @@
 //!
 //! A cut waits for a moment at which none of its sources needs a journal. From then until it is taken, writers wait for the cut.
 
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::cut::{CutEnd, CutRow, NewCut};
 use fatewire_wire::service::Journal;
@@ -36,6 +36,19 @@ impl Rack {
             return invalid(format!("the task has no mapping {mapping}, or its path is too long"));
         };
         let is_being_cut = self.view().cuts.values().any(|row| concerns(row, region) && !row.awaits_journals());
+        // Its first lock has shown that no other database has a journal there. A tenant's word counts only for its own.
+        if matches!(journal, Journal::Begun | Journal::Kept) && self.has(Feature::OwnPlaces) {
+            let is_rival = |id: &RegionId| {
+                *id != region
+                    && self.state.regions.get(id).is_some_and(|it| it.tenant == self.state.regions[&region].tenant)
+            };
+            let stale = self.state.journals.iter().filter(|(id, (other, _))| is_rival(id) && *other == place);
+            for id in Vec::from_iter(stale.map(|(id, _)| *id)) {
+                self.state.journals.remove(&id);
+                self.review_cuts(id);
+            }
+        }
+        let may_have_forgotten = self.state.roll.sure_users.is_some();
         let (journals, regions) = (&mut self.state.journals, &self.state.regions);
         match (journals.get(&region), journal) {
             (Some((_, Journal::Begun)), Journal::Read) => {}
@@ -45,7 +58,16 @@ impl Rack {
                      `begin exclusive; commit` on it there. With --volume the journal stays with its database"
                 ));
             }
-            (_, Journal::Read) | (Some((_, Journal::Kept)), Journal::Begun) => {}
+            (_, Journal::Read) | (Some(_), Journal::Found) | (Some((_, Journal::Kept)), Journal::Begun) => {}
+            (None, Journal::Found) if may_have_forgotten && journals.values().all(|(other, _)| *other != place) => {
+                journals.insert(region, (place, Journal::Kept));
+            }
+            (None, Journal::Found) => {
+                return invalid(format!(
+                    "the journal or log beside {place} was not written for this volume as it is now, and would damage it; \
+                     choose another path, or move that file away"
+                ));
+            }
             (_, Journal::Kept) if is_being_cut => return Err(Refusal::Busy("a snapshot of it is being made".into())),
             (_, Journal::Begun | Journal::Kept) => _ = journals.insert(region, (place, journal)),
             (_, Journal::Gone) => _ = journals.remove(&region),

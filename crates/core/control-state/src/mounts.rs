@@ -11,8 +11,9 @@ use fatewire_wire::class::DependsOn;
 use fatewire_wire::command::{Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::service::Need;
-use fatewire_wire::view::{Change, TaskState};
-use fatewire_wire::{PartId, TaskId};
+use fatewire_wire::view::{Change, PartKind, PartState, TaskState};
+use fatewire_wire::{PartId, RegionId, TaskId};
+use std::net::SocketAddr;
 
 /// The most mounts that one task may depend on.
 const MOUNTS_PER_TASK_MAX: usize = 64;
@@ -24,7 +25,7 @@ impl Rack {
     }
 
     /// The volume of `task`, if that is a mount.
-    pub(crate) fn volume_of(&self, task: TaskId) -> Option<fatewire_wire::RegionId> {
+    pub(crate) fn volume_of(&self, task: TaskId) -> Option<RegionId> {
         self.state.tasks.get(&task).filter(|it| it.kind == TaskKind::Mount)?;
         self.index.maps_of_task.of(task).map(|id| self.view().mappings[&id].region).next()
     }
@@ -35,6 +36,11 @@ impl Rack {
         self.state.tasks.get_mut(&mount).expect("it is running").mounted = mounted;
         self.state.services.unsettled = true;
         self.note_mounted(mount, mounted);
+        if let Some(volume) = self.volume_of(mount).filter(|_| mounted && self.has(Feature::OwnPlaces)) {
+            let host = self.state.parts[&self.view().tasks[&mount].processor].host.clone();
+            self.state.last_mounts.retain(|id, _| self.state.regions.contains_key(id));
+            self.state.last_mounts.insert(volume, host);
+        }
         // A service's attempt stops with its processor blade, and its users must fail so that they start again with it.
         if !mounted && (self.has(Feature::UsersEndWithMounts) || self.state.services.is_attempt(mount)) {
             let users = self.view().tasks.iter().filter(|(_, row)| row.mounts.contains(&mount)).map(|(id, _)| *id);
@@ -43,6 +49,16 @@ impl Rack {
             }
         }
         Ok(())
+    }
+
+    /// The name and the address of a live processor blade on the host of a volume's last mount, unless that is the host of `task`.
+    pub(crate) fn other_host_of(&self, volume: RegionId, task: TaskId) -> Option<(String, SocketAddr)> {
+        let (host, own) = (self.state.last_mounts.get(&volume)?, self.view().tasks.get(&task)?.processor);
+        let is_there = |part: &PartId| self.state.parts[part].host == *host;
+        let mut live =
+            self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Processor && row.state == PartState::Live);
+        let (part, row) = live.find(|(part, _)| is_there(part)).filter(|_| !is_there(&own))?;
+        Some((self.state.part_name(*part).to_owned(), row.address))
     }
 
     /// Records that the program run by process `pid` has opened a file on `mount`.
@@ -113,7 +129,7 @@ impl Rack {
     }
 
     /// The task that has a volume mounted for its whole host and ready for use, and its processor blade.
-    pub(crate) fn mount_of(&self, volume: fatewire_wire::RegionId) -> Option<(TaskId, PartId)> {
+    pub(crate) fn mount_of(&self, volume: RegionId) -> Option<(TaskId, PartId)> {
         let task = self.view().mappings[&self.index.maps_of_region.of(volume).next()?].task;
         self.running(task).is_ok_and(|info| info.mounted).then(|| (task, self.view().tasks[&task].processor))
     }

@@ -92,6 +92,9 @@ pub(crate) struct State {
     /// Where the database in a region may have a journal, and how far that has come. Some of the regions may have gone.
     #[cbor(n(1200), default)]
     pub journals: BTreeMap<RegionId, (String, fatewire_wire::service::Journal)>,
+    /// The host on which each volume was last mounted for all its processes. Some of the volumes may have gone.
+    #[cbor(n(4400), default)]
+    pub last_mounts: BTreeMap<RegionId, String>,
     /// Only old snapshots hold this. Reading one moves it to `restores`.
     #[n(760)]
     pub last_restore: Option<restore::Record>,
@@ -297,6 +300,7 @@ impl State {
             spec_version: 0,
             locks: BTreeMap::new(),
             journals: BTreeMap::new(),
+            last_mounts: BTreeMap::new(),
             quotas: BTreeMap::new(),
             cursors: [0; 3],
             quarantine: None,

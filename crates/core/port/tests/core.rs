@@ -64,6 +64,7 @@ impl Scene {
             region: RegionId(4),
             bytes: 30 << 12,
             durable: false,
+            last_mounted_at: None,
             is_read_only: false,
             compress: false,
             extents: extents(),
@@ -141,7 +142,16 @@ fn paging(compress: bool, crosses_hosts: bool) -> Scene {
     let (bytes, extents) = (30 << 12, extents());
     scene
         .port
-        .attach(&Attachment { mapping, region, bytes, durable: false, is_read_only: false, compress, extents })
+        .attach(&Attachment {
+            mapping,
+            region,
+            bytes,
+            durable: false,
+            last_mounted_at: None,
+            is_read_only: false,
+            compress,
+            extents,
+        })
         .unwrap();
     scene.io.crosses_hosts = crosses_hosts;
     let ops = [Op::Write { page: 0, offset: 0, data: &[7; 4096] }, Op::Read { page: 1 }, Op::Read { page: 2 }];
@@ -175,8 +185,16 @@ fn an_answer_from_a_volume_raises_its_watermark_and_a_retry_does_not() {
     let (mut scene, watermarks) = (Scene::new(Options::default()), Watermarks::on_heap(3));
     scene.port.detach(CELL.mapping);
     let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
-    let volume =
-        Attachment { mapping, region, bytes: 30 << 12, durable: true, is_read_only: false, compress: false, extents };
+    let volume = Attachment {
+        mapping,
+        region,
+        bytes: 30 << 12,
+        durable: true,
+        last_mounted_at: None,
+        is_read_only: false,
+        compress: false,
+        extents,
+    };
     assert!(scene.port.attach(&volume).is_err(), "a volume was attached without its watermarks");
     scene.control_page.keep_watermarks(CELL.mapping, watermarks.clone());
     scene.port.attach(&volume).unwrap();
@@ -401,6 +419,7 @@ fn a_port_follows_an_extent_to_its_new_pipeline_whatever_it_is_attached_with() {
             region,
             bytes: 30 << 12,
             durable: false,
+            last_mounted_at: None,
             is_read_only: false,
             compress: false,
             extents: extents(),

@@ -64,6 +64,8 @@ pub enum BlockingJob {
     Amend(ServiceId, ServiceRow),
     /// Carries out a client's [`Call::CheckHolders`].
     CheckHolders(ClientId, RegionName),
+    /// The same, to answer the question that arrived on this link.
+    FindHolders(LinkId, RegionName),
 }
 
 /// A signal that a processor may send to a client's process.

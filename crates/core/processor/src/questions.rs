@@ -73,6 +73,9 @@ impl<H: Host> Processor<H> {
             Question::Log(range) if acts_for(peer, &range.tenant) => {
                 return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
             }
+            Question::Holders(volume) if acts_for(peer, &volume.tenant) => {
+                return self.blocking_jobs.push(BlockingJob::FindHolders(link, volume));
+            }
             Question::LastSignal if *peer == Identity::Operator => Answer::LastSignal(self.holds.last_signal()),
             Question::HasGeneration(tenant, generation) if *peer == Identity::Operator => {
                 Answer::Same(self.uplink.view().generation(&tenant) >= generation)
@@ -90,6 +93,7 @@ impl<H: Host> Processor<H> {
                 return io.say(link, &ToSwitch::CalledBack);
             }
             Question::Log(_)
+            | Question::Holders(_)
             | Question::TryStart(_)
             | Question::SizePool(_)
             | Question::Survey(..)

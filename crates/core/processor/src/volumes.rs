@@ -148,6 +148,7 @@ mod tests {
             region: RegionId(2),
             bytes: 4096,
             durable: true,
+            last_mounted_at: None,
             is_read_only: false,
             compress: false,
             extents,

@@ -140,6 +140,7 @@ mod tests {
                 region: RegionId(id),
                 bytes: 4096,
                 durable,
+                last_mounted_at: None,
                 is_read_only: false,
                 compress: false,
                 extents,

@@ -72,6 +72,9 @@ pub enum Question {
     SizePool(Option<u64>),
     /// Asks for what `Tasks` gives, with the tasks' histories and their host's pool. Answered by `Borrowers`.
     Borrowers,
+    /// Asks whether a process of this host would get old data from a dead mount if this volume were written. Answered by `Refused` if so, and
+    /// else by `Prepared`.
+    Holders(crate::command::RegionName),
 }
 
 /// A hash of what is sealed in a service's launch.

@@ -214,6 +214,9 @@ pub enum Journal {
     /// The database is still whole, but from now on the journal may undo what others write.
     #[n(3)]
     Begun,
+    /// There is a journal, which it would play into the database.
+    #[n(4400)]
+    Found,
 }
 
 impl Default for Program {

@@ -124,6 +124,7 @@ impl Rig {
             region: RegionId(2),
             bytes: BYTES,
             durable: true,
+            last_mounted_at: None,
             is_read_only: false,
             compress: false,
             extents: extents(),

@@ -135,7 +135,24 @@ impl Rack {
 
     /// The only host that the service may be given now, if there is such a limit.
     pub(super) fn bound_host<'a>(&'a self, service: &'a Service) -> Option<&'a str> {
-        (service.is_mount() || service.stays()).then(|| self.refuge(service).unwrap_or(self.home(service)))
+        let is_bound = service.is_mount() || service.stays() || self.waits_beside_mounts(service);
+        is_bound.then(|| self.refuge(service).unwrap_or(self.home(service)))
+    }
+
+    /// Whether a program that may be about to use a mount has a blade beside it, at which it only has to find room. Elsewhere it
+    /// would write to the bare folder. It leaves when it is moved, or is kept apart from what runs there.
+    fn waits_beside_mounts(&self, service: &Service) -> bool {
+        let home = self.home(service);
+        let is_usable = |part: PartId| {
+            self.host_of(part) == home
+                && self.user_on(service, part).is_some()
+                && self.rival_on(service, part).is_none()
+                && !self.is_port_taken(service, part)
+        };
+        self.has(Feature::OwnPlaces)
+            && (service.task, service.next) == (None, None)
+            && self.preferred_host(service) == Some(home)
+            && self.available(PartKind::Processor).any(is_usable)
     }
 
     /// The host that a mount moves to, if its own has died under it and a service that has used it can follow. Every such

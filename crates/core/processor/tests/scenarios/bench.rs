@@ -134,6 +134,7 @@ pub fn admitted(id: u64) -> Outcome {
         region: RegionId(id + 2),
         bytes: 0,
         durable: false,
+        last_mounted_at: None,
         is_read_only: false,
         compress: false,
         extents: Vec::new(),

@@ -216,6 +216,16 @@ impl ServiceRunner {
                     drop(pass);
                 });
             }
+            BlockingJob::FindHolders(link, volume) => {
+                let pass = Pass::take();
+                return HOLDER_CHECKS.run(volume.tenant.clone(), move || {
+                    let found = super::orphans::check_holders(&runner.cluster, runner.rack, &volume);
+                    runner
+                        .mailbox
+                        .post(HostEvent::Reply(link, found.map_or_else(Answer::Refused, |()| Answer::Prepared)));
+                    drop(pass);
+                });
+            }
             BlockingJob::Launch(service, row, generation) => (service, row, generation),
         };
         let failure = HostEvent::Exited { service, attempt: row.attempt, status: CANNOT_START };
