@@ -23,7 +23,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A bad sector, and a full disk](decisions/a-bad-sector.md)
 - [A storage blade's will](decisions/a-blades-will.md)
 - [A compressed cache inside the cap](decisions/a-compressed-cache.md)
+- [A copy goes once the rest has been read](decisions/a-copy-goes-once-the-rest-is-read.md)
 - [A second copy on disk](decisions/a-copy-on-disk.md)
+- [A dead mount's holders](decisions/a-dead-mounts-holders.md)
 - [A drain asks before it stops](decisions/a-drain-asks-before-it-stops.md)
 - [A fenced blade keeps its pages](decisions/a-fenced-blade-keeps-its-pages.md)
 - [A host with a few idle cores](decisions/a-few-idle-cores.md)
@@ -55,6 +57,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A true cap](decisions/a-true-cap.md)
 - [A page and a status that tell the truth](decisions/a-truthful-page.md)
 - [A user for each tenant](decisions/a-user-for-each-tenant.md)
+- [A write proves that its client is there](decisions/a-write-proves-that-its-client-is-there.md)
 - [A partition that heals, and links that do not notice](decisions/after-a-partition.md)
 - [An automatic cap, and changing a cap at all](decisions/an-automatic-cap.md)
 - [An idle program dozes](decisions/an-idle-program-dozes.md)
@@ -183,6 +186,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Regions as files, and ext4 on volumes](decisions/volumes-as-files.md)
 - [Wake-ups and packets between hosts](decisions/wake-ups-between-hosts.md)
 - [Every way to change, share, pin or touch an address space](decisions/ways-to-change-memory.md)
+- [What a move carries](decisions/what-a-move-carries.md)
 - [What the operator sees of the pool](decisions/what-the-operator-sees-of-the-pool.md)
 - [Who reaches whom](decisions/who-reaches-whom.md)
 - [Who wrote stays with the data](decisions/who-wrote-stays-with-the-data.md)
@@ -234,6 +238,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A tester of drains, mapped databases and dead mounts](checks/a-tester-of-drains-and-mapped-databases.md)
 - [A tester of moves and of a task's own limits](checks/a-tester-of-moves-and-limits.md)
 - [A tester of narrow filters, turns and the queue](checks/a-tester-of-narrow-filters-turns-and-the-queue.md)
+- [A tester of the clients at 0.8](checks/a-tester-of-the-clients-at-0-8.md)
+- [A tester of the core, at 0.8](checks/a-tester-of-the-core-at-0-8.md)
+- [A tester of the operator's tools, at 0.8](checks/a-tester-of-the-operators-tools-at-0-8.md)
 - [A tester of the pool, refills and shared tables](checks/a-tester-of-the-pool.md)
 - [An outside check of copies, eras and handovers](checks/an-outside-check-of-copies-eras-and-handovers.md)
 - [An outside check of everything at once](checks/an-outside-check-of-everything-at-once.md)
@@ -300,24 +307,31 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [`tenant set` lost a confirmed limit](bugs/commands/a-lost-limit.md)
 - [`move` and `drain` reported success though nothing had moved](bugs/commands/a-move-that-moved-nothing.md)
 - [A command acted on another tenant's or another rack's namesake](bugs/commands/a-name-meant-anothers.md)
+- [A newer runc's option was refused](bugs/commands/a-newer-runcs-option-was-refused.md)
 - [The page hid outages, kept another token's data, and showed a dead standby as live](bugs/commands/a-page-that-hid-outages.md)
+- [A partial restore starts a service on another tenant's mount (a-partial-restore-starts-a-service-on-another-tenants-mount)](bugs/commands/a-partial-restore-starts-a-service-on-another-tenants-mount.md)
 - [A rack that was added later had no quotas and the built-in specification](bugs/commands/a-rack-without-policy.md)
 - [A refused command lands later (core-2, core-12)](bugs/commands/a-refused-command-lands-later.md)
 - [A refused `remove` barred a standby (lease-3)](bugs/commands/a-refused-remove-barred-a-standby.md)
 - [A refused `controller replace` returned before its replica was back (tools-17b)](bugs/commands/a-refused-replace-that-returned-too-soon.md)
 - [A removal that failed or was killed (shmem-3, shmem-16)](bugs/commands/a-removal-that-failed-or-was-killed.md)
 - [A removed rack in `status`, and the order of `restart --all`](bugs/commands/a-removed-rack-and-the-order-of-restarts.md)
+- [A repeat after a doubtful start restores everything (a-repeat-after-a-doubtful-start-restores-everything)](bugs/commands/a-repeat-after-a-doubtful-start-restores-everything.md)
 - [`restart` and `controller replace` acted on an old check, or on none](bugs/commands/a-restart-on-an-old-check.md)
 - [`up` in a copy of a running cluster fenced the original (admin-13)](bugs/commands/a-running-cluster-s-copy-fenced-it.md)
 - [A served region was called unavailable (lease-9)](bugs/commands/a-served-region-was-called-unavailable.md)
 - [`delete` went to the wrong rack after a stale listing (services-3)](bugs/commands/a-stale-listing-picked-the-wrong-rack.md)
+- [A trial restore writes to a mount that is no service (a-trial-restore-writes-to-a-mount-that-is-no-service)](bugs/commands/a-trial-restore-writes-to-a-mount-that-is-no-service.md)
+- [`capacity` counted the copies of five seconds ago](bugs/commands/capacity-counted-copies-of-five-seconds-ago.md)
 - [`capacity` counted memory where no copy could go (upgrade-6)](bugs/commands/capacity-counted-memory-where-no-copy-could-go.md)
+- [Three commands and the page said the wrong thing](bugs/commands/commands-and-the-page-said-the-wrong-thing.md)
 - [Commands denied what exists while no replica had caught up (commands-deny-what-exists)](bugs/commands/commands-denied-what-exists.md)
 - [Commands left out a rack, and `status` was slow, when a replica was silent](bugs/commands/commands-missed-a-rack-after-a-stall.md)
 - [Copies that passed for their cluster, and other slips of the operator's commands](bugs/commands/copies-that-passed-for-their-cluster.md)
 - [`down` and `up` harmed other hosts, racks and clusters](bugs/commands/down-and-up-across-hosts.md)
 - [`down` blamed a starting storage blade for an earlier crash](bugs/commands/down-blamed-a-starting-blade-for-a-crash.md)
 - [`down` during `restart` left a part drained (services-2)](bugs/commands/down-during-a-restart-left-a-drain.md)
+- [`down` ends another host's task that dies with any copy (down-ends-another-hosts-task-that-dies-with-any-copy)](bugs/commands/down-ends-another-hosts-task-that-dies-with-any-copy.md)
 - [`down` guessed about other hosts (ops-1, late-6)](bugs/commands/down-guessed-about-other-hosts.md)
 - [`down` hid a failed sync (down-1)](bugs/commands/down-hid-a-failed-sync.md)
 - [`down` exited with 0 after a processor blade died in its shutdown (services-1)](bugs/commands/down-reported-a-clean-stop-after-a-crash.md)
@@ -329,6 +343,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A part lost its SIGTERM as it started afresh](bugs/commands/part-lost-sigterm-as-it-started-afresh.md)
 - [`restart` chose between a volume's copies (twelfth-1, last-1b, last-1)](bugs/commands/restart-chose-between-copies.md)
 - [`restart` undid a drain that was given during it](bugs/commands/restart-undid-a-drain.md)
+- [Restores shared one record, which was written late](bugs/commands/restores-shared-one-record.md)
 - [Root followed a user's link to a mount point](bugs/commands/root-followed-a-users-link.md)
 - [A key below `[tables]` was ignored, and bits were read as bytes (library-9)](bugs/commands/settings-were-misread.md)
 - [Four small faults of the operator's commands](bugs/commands/small-untruths-of-the-operator-s-commands.md)
@@ -353,19 +368,24 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A late leap (controller-1, controller-14, K15)](bugs/controller/a-late-leap.md)
 - [A left-out rack lost its log (recover-8, fifth-3)](bugs/controller/a-left-out-rack-lost-its-log.md)
 - [A lone replica rolls back (controller-4)](bugs/controller/a-lone-replica-rolls-back.md)
+- [A lost stamp counted as agreement, and a held rack took moves](bugs/controller/a-lost-stamp-counted-as-agreement.md)
 - [A recovery erased a region that was whole](bugs/controller/a-recovery-erased-a-whole-region.md)
 - [A recovery forgot whole blades (steward-9, recover-5, ledger-3)](bugs/controller/a-recovery-forgot-whole-blades.md)
 - [A forced recovery forgot touches and writers (verify-5, manage-8, manage-8b, final-1, final-2)](bugs/controller/a-recovery-that-forgot-touches-and-writers.md)
 - [A replica behind a thin link never catches up (control-12)](bugs/controller/a-replica-behind-a-thin-link-never-catches-up.md)
 - [A service's restart outlived a revocation (control-10)](bugs/controller/a-restart-outlived-a-revocation.md)
+- [A restore undoes a later revocation (a-restore-undoes-a-later-revocation)](bugs/controller/a-restore-undoes-a-later-revocation.md)
+- [A restored service outlives a revocation (a-restored-service-outlives-a-revocation)](bugs/controller/a-restored-service-outlives-a-revocation.md)
 - [A revoked key acted through a replica that had been cut off (a-revoked-key-acts-through-a-cut-off-replica)](bugs/controller/a-revoked-key-acted-through-a-cut-off-replica.md)
 - [A stale copy won after a forced recovery (admin-6, keep-1, keep-2)](bugs/controller/a-stale-copy-won-after-a-forced-recovery.md)
 - [A stale disk wins after the log has gone back (final-3, open)](bugs/controller/a-stale-disk-after-the-log-went-back.md)
 - [A switch reached a blade before the replicas did (recover-7c)](bugs/controller/a-switch-reached-a-blade-before-the-replicas-did.md)
 - [A term passed for a forgotten move (second-5, fourth-2)](bugs/controller/a-term-passed-for-a-forgotten-move.md)
+- [A wiped log took revoked credentials until a storage blade returned](bugs/controller/a-wiped-log-served-tenants-before-its-disks.md)
 - [An abandoned log won (operator-9b)](bugs/controller/an-abandoned-log-won.md)
 - [An abandoned target won a cold start (ledger-1)](bugs/controller/an-abandoned-target-won-a-cold-start.md)
 - [An earlier release called this release's log damaged](bugs/controller/an-earlier-release-called-the-log-damaged.md)
+- [An upgrade replays a move differently (an-upgrade-replays-a-move-differently)](bugs/controller/an-upgrade-replays-a-move-differently.md)
 - [Empty logs look like lost ones (controller-10, operator-K26)](bugs/controller/empty-logs-look-like-lost-ones.md)
 - [Late joins killed a successor (controller-12)](bugs/controller/late-joins-killed-a-successor.md)
 - [Logs of two clusters (tools-3)](bugs/controller/logs-of-two-clusters.md)
@@ -471,9 +491,11 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 
 - [A blade behind a small MTU kept rejoining (links-2)](bugs/links/a-blade-behind-a-small-mtu-kept-rejoining.md)
 - [A cut shorter than silence kills a hosts blades](bugs/links/a-cut-shorter-than-silence-kills-a-hosts-blades.md)
+- [A drain over a slow link loses an unmirrored region](bugs/links/a-drain-over-a-slow-link-loses-an-unmirrored-region.md)
 - [A drain that only just fits never ends (links-6)](bugs/links/a-drain-that-only-just-fits-never-ends.md)
 - [A firewall on the standbys host stops the rack (links-12)](bugs/links/a-firewall-on-the-standbys-host-stops-the-rack.md)
 - [A power cut stalls a crowded rack for ten seconds (links-8)](bugs/links/a-power-cut-stalls-a-crowded-rack-for-ten-seconds.md)
+- [A rebuild over a slow link loses its regions](bugs/links/a-rebuild-over-a-slow-link-loses-its-regions.md)
 - [A rejected dial spun at real-time priority (links-14)](bugs/links/a-rejected-dial-spun.md)
 - [A switch behind a small MTU gave up the sound mirror (links-7)](bugs/links/a-small-mtu-cost-the-sound-mirror.md)
 - [A takeover forgot a handover (links-4, library-16)](bugs/links/a-takeover-forgot-a-handover.md)
@@ -490,8 +512,11 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A cgroup's limit was missed, or its use counted twice (outside-7, memory-9)](bugs/memory/a-cgroup-was-measured-wrongly.md)
 - [A drain that does not fit ends a program (memory-5)](bugs/memory/a-drain-that-does-not-fit-ends-a-program.md)
 - [A move off a slow blade adds a way to die (memory-7)](bugs/memory/a-move-off-a-slow-blade-adds-a-way-to-die.md)
+- [A rebuild from a slow disk loses its regions](bugs/memory/a-rebuild-from-a-slow-disk-loses-its-regions.md)
 - [A small write zeroed the rest of its page (memory-1)](bugs/memory/a-small-write-zeroed-its-page.md)
 - [An escaped mount hid a cgroup](bugs/memory/an-escaped-mount-hid-a-cgroup.md)
+- [Briefly open files in a tmpfs were not seen (K18)](bugs/memory/briefly-open-files-in-a-tmpfs-were-not-seen.md)
+- [Deep reads lose a region whose copy is on disk](bugs/memory/deep-reads-lose-a-region-whose-copy-is-on-disk.md)
 - [Files in a tmpfs got memory blades killed](bugs/memory/files-in-a-tmpfs.md)
 - [One tenant's overwrites got both mirrors killed (memory-2, 3, 4 and 8)](bugs/memory/overwrites-had-no-floor.md)
 - [Spare slots were given up on a full host](bugs/memory/spare-slots-were-given-up-on-a-full-host.md)
@@ -500,13 +525,18 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: mounts
 
 - [A clean `fsync` crossed the rack](bugs/mounts/a-clean-fsync-crossed-the-rack.md)
+- [A container's bind answered from a dead mount](bugs/mounts/a-containers-bind-answered-from-a-dead-mount.md)
 - [A dead mount kept answering](bugs/mounts/a-dead-mount-kept-answering.md)
+- [A deleted journal comes back](bugs/mounts/a-deleted-journal-comes-back.md)
+- [A failed growth was silent](bugs/mounts/a-failed-growth-was-silent.md)
+- [A failed program changes a volume through an overlay](bugs/mounts/a-failed-program-changes-a-volume-through-an-overlay.md)
 - [A file system without a journal was mounted](bugs/mounts/a-file-system-without-a-journal-was-mounted.md)
 - [A flush skipped the room that a resize added](bugs/mounts/a-flush-skipped-added-room.md)
 - [A mount's folder was uncovered under a program](bugs/mounts/a-folder-was-uncovered-under-a-program.md)
 - [A frozen or damaged file system kept its service down](bugs/mounts/a-frozen-or-damaged-file-system-kept-its-service-down.md)
 - [A full disk under a mount](bugs/mounts/a-full-disk-under-a-mount.md)
 - [A late close freed the next holder's lock](bugs/mounts/a-late-close-freed-the-next-lock.md)
+- [A late turn to exit passed for a late notice](bugs/mounts/a-late-turn-passed-for-a-late-notice.md)
 - [A mapped file deadlocked its own server](bugs/mounts/a-mapped-file-deadlocked-its-server.md)
 - [A mapped file ignored `O_SYNC`, and began empty](bugs/mounts/a-mapped-file-ignored-o-sync-and-began-empty.md)
 - [A mapped file was uncovered from outside](bugs/mounts/a-mapped-file-was-uncovered.md)
@@ -519,10 +549,12 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A service was placed away from its mount](bugs/mounts/a-service-was-placed-away-from-its-mount.md)
 - [A service's `PATH` hid the mount's tools](bugs/mounts/a-services-path-hid-the-tools.md)
 - [One stuck mount hung every cluster on its host](bugs/mounts/a-stuck-mount-hung-every-cluster.md)
+- [A volume that is taken back gets a later log](bugs/mounts/a-volume-taken-back-gets-a-later-log.md)
 - [An interrupted format left a volume that could not be mounted](bugs/mounts/an-interrupted-format.md)
 - [An interrupted growth erased later data](bugs/mounts/an-interrupted-growth-erased-later-data.md)
 - [An old format's mark erased later data](bugs/mounts/an-old-formats-mark-erased-later-data.md)
 - [An old growth's log was replayed over later files](bugs/mounts/an-old-growths-log-was-replayed.md)
+- [An overlay answers from a stopped mount](bugs/mounts/an-overlay-answers-from-a-stopped-mount.md)
 - [An unseen `truncate` erased a volume](bugs/mounts/an-unseen-truncate-erased-a-volume.md)
 - [A bind above nested mounts kept hidden copies](bugs/mounts/bind-above-nested-mounts-kept-hidden-copies.md)
 - [Binds kept or lost inner mounts when the outer one was replaced](bugs/mounts/binds-kept-or-lost-inner-mounts.md)
@@ -551,7 +583,24 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A short write under a loop device](bugs/mounts/short-write-under-a-loop-device.md)
 - [Tombstones and moved mounts broke nested mounts](bugs/mounts/tombstones-and-nested-mounts.md)
 - [`truncate` kept a mapped file's data](bugs/mounts/truncate-kept-a-mapped-file-s-data.md)
+- [Two databases shared a journal](bugs/mounts/two-databases-shared-a-journal.md)
 - [A service without a record started before its mount](bugs/mounts/unrecorded-service-started-before-its-mount.md)
+
+## Bugs: move
+
+- [A drain emptied a service that could move](bugs/move/a-drain-emptied-a-service-that-could-move.md)
+- [A kept volume was given away](bugs/move/a-kept-volume-was-given-away.md)
+- [A move dropped sandboxes, or could not take a program back](bugs/move/a-move-dropped-sandboxes-or-could-not-take-a-program-back.md)
+- [A move paused with much memory local](bugs/move/a-move-paused-with-much-memory-local.md)
+- [A move released held mutexes](bugs/move/a-move-released-held-mutexes.md)
+- [A moved service lost its credentials](bugs/move/a-moved-service-lost-its-credentials.md)
+- [A moved volume changed its device number](bugs/move/a-moved-volume-changed-its-device.md)
+- [A move's saved state had no version](bugs/move/a-moves-saved-state-had-no-version.md)
+- [A service that spawned could not move](bugs/move/a-service-that-spawned-could-not-move.md)
+- [Clocks skipped or leapt in a move](bugs/move/clocks-skipped-or-leapt-in-a-move.md)
+- [Commands ignored a move under way](bugs/move/commands-ignored-a-move-under-way.md)
+- [Sockets changed in a move](bugs/move/sockets-changed-in-a-move.md)
+- [Timers, counters and signals changed in a move](bugs/move/timers-counters-and-signals-changed-in-a-move.md)
 
 ## Bugs: pager
 
@@ -579,17 +628,21 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A look used up an exec's former id](bugs/pager/a-look-used-up-an-execs-former-id.md)
 - [A looped robust list held up the tracer (trace-14)](bugs/pager/a-looped-robust-list-held-up-the-tracer.md)
 - [A process that has forked waits for a turn (gate-7)](bugs/pager/a-process-that-has-forked-waits-for-a-turn.md)
+- [A refused discard zeroes remote pages](bugs/pager/a-refused-discard-zeroes-remote-pages.md)
 - [A reset read as the end of the stream (tracer-1)](bugs/pager/a-reset-read-as-the-end-of-the-stream.md)
 - [A resize restarted a dozing program's timeout](bugs/pager/a-resize-restarted-a-dozing-timeout.md)
+- [A scan for present pages missed remote ones](bugs/pager/a-scan-for-present-pages-missed-remote-ones.md)
 - [A sendfile's end dropped a lock](bugs/pager/a-sendfiles-end-dropped-a-lock.md)
 - [A session without an id](bugs/pager/a-session-without-an-id.md)
 - [A process that was killed in a call left its sharers wrong pages](bugs/pager/a-sharer-killed-in-a-call.md)
+- [A short discard zeroed too much](bugs/pager/a-short-discard-zeroed-too-much.md)
 - [A stopped `run` left its program running (fate-3, fate-k34, tracer-12)](bugs/pager/a-stopped-run-left-its-program-running.md)
 - [A subreaper's wait failed with ENOSYS (outside-4)](bugs/pager/a-subreapers-wait-failed-with-enosys.md)
 - [A suspended job kept its terminal locked](bugs/pager/a-suspended-job-kept-its-terminal-locked.md)
 - [A table grown past its file ends the task (gate-6)](bugs/pager/a-table-grown-past-its-file-ends-the-task.md)
 - [A table misses a write to its file (gate-5)](bugs/pager/a-table-misses-a-write-to-its-file.md)
 - [A table read another file's pages](bugs/pager/a-table-read-another-files-pages.md)
+- [A title in paged memory vanishes](bugs/pager/a-title-in-paged-memory-vanishes.md)
 - [A local page that had vanished read as zeros](bugs/pager/a-vanished-page-read-as-zeros.md)
 - [A weak digest could skip a store](bugs/pager/a-weak-digest-could-skip-a-store.md)
 - [A woken `run` missed its job's stop](bugs/pager/a-woken-run-missed-its-jobs-stop.md)
@@ -614,9 +667,11 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Copied relocation tables read as zeros](bugs/pager/copied-relocation-tables-read-as-zeros.md)
 - [Descriptors that crossed the task's edge (K7)](bugs/pager/descriptors-that-crossed-the-tasks-edge.md)
 - [What was left of core dumps, failed discards and the summary](bugs/pager/dumps-discards-and-peaks.md)
+- [Ended evictors use up a container's process ids](bugs/pager/ended-evictors-use-up-a-containers-process-ids.md)
 - [Five fixes of the tracer that broke something (resume-1, resume-3, resume-4, resume-7, resume-8)](bugs/pager/five-fixes-of-the-tracer-that-broke-something.md)
 - [Forked workers stored their pages again](bugs/pager/forked-workers-stored-their-pages-again.md)
 - [Forking workers filled the private region](bugs/pager/forking-workers-filled-the-private-region.md)
+- [Former guard pages stayed unmapped](bugs/pager/former-guard-pages-stayed-unmapped.md)
 - [Former guard pages were freed unseen](bugs/pager/former-guard-pages-were-freed-unseen.md)
 - [Freeing memory cut a grace short](bugs/pager/freeing-memory-cut-a-grace-short.md)
 - [Growing locked memory hung](bugs/pager/growing-locked-memory-hung.md)
@@ -658,6 +713,19 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [What the tracer changed or missed (outside-3, tracer-6, tracer-6b, tracer-14, tracer-15, pager-8, K11)](bugs/pager/what-the-tracer-changed-or-missed.md)
 - [Write-only memory stayed local](bugs/pager/write-only-memory-stayed-local.md)
 
+## Bugs: pool
+
+- [A job waited for its turn while others waited for it (report-14, pool-13)](bugs/pool/a-job-waited-with-anothers-lock.md)
+- [A limit ended programs that fit in it natively (use-6, use-7, pool-3, pool-8, pool-9)](bugs/pool/a-limit-counted-the-pagers-own-pages.md)
+- [An added rack promised the pool twice (pool-4)](bugs/pool/an-added-rack-promised-the-pool-twice.md)
+- [An error was taken for a death, or for no ledger (ops-6, R9)](bugs/pool/an-error-was-taken-for-a-death.md)
+- [The default pool lent an unused floor (pool-10)](bugs/pool/an-unused-floor-was-lent.md)
+- [Caps crept past the pool's total (fleet-2, pool-1)](bugs/pool/caps-crept-past-the-total.md)
+- [Forked workers took ten times their cap (pool-7)](bugs/pool/forked-writers-passed-their-cap.md)
+- [Limits and weights broke under cgroup v2 and with swap (stock-2, 5, 6, 7)](bugs/pool/limits-under-the-unified-hierarchy.md)
+- [The pool did not count a fixed cap's locked pages, or a dying process's (pool-11, pool-12)](bugs/pool/memory-that-the-pool-did-not-count.md)
+- [The queue lost its order and its room (pool-5, pool-6)](bugs/pool/the-queue-lost-its-order-and-its-room.md)
+
 ## Bugs: services
 
 - [A backup lacked a service that was moving or restarting (a-backup-beside-apply-lacks-the-service)](bugs/services/a-backup-lacked-a-moving-service.md)
@@ -668,6 +736,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A drain beside `apply` stopped both replicas (library-12)](bugs/services/a-drain-beside-apply-stopped-both-replicas.md)
 - [A drain ignores a files new order](bugs/services/a-drain-ignores-a-files-new-order.md)
 - [A drain stopped a service that a quota kept down (library-6)](bugs/services/a-drain-stopped-a-service-that-a-quota-kept-down.md)
+- [A drain stops a service for a host with a full disk (a-drain-stops-a-service-for-a-host-with-a-full-disk)](bugs/services/a-drain-stops-a-service-for-a-host-with-a-full-disk.md)
 - [A failed `run --detach` hid that its program had run](bugs/services/a-failed-detach-hid-that-its-program-ran.md)
 - [A finished service ran again beside its port's namesake (a regression from the fix of library-1)](bugs/services/a-finished-service-ran-again-beside-its-ports-namesake.md)
 - [A finished service ran again (access-3)](bugs/services/a-finished-service-ran-again.md)
@@ -679,17 +748,22 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A quota kept a drain from moving a service (upgrade-5)](bugs/services/a-quota-kept-a-drain-from-moving-a-service.md)
 - [A forced recovery forgot tasks and attempts (manage-2, manage-3, manage-6, verify-4, ninth-1)](bugs/services/a-recovery-that-forgot-tasks-and-attempts.md)
 - [A resize to `auto` kept a service from restarting (control-5)](bugs/services/a-resize-to-auto-kept-a-service-from-restarting.md)
+- [A restore revived credentials, and started a service on another cluster's mount](bugs/services/a-restore-revived-credentials.md)
 - [A restored service ran as another host's user, or on another volume (backup-22)](bugs/services/a-restored-service-lost-its-past.md)
 - [A service started on a bare folder](bugs/services/a-service-started-on-a-bare-folder.md)
+- [A service was placed on a mount's bare folder](bugs/services/a-service-was-placed-on-a-bare-folder.md)
 - [A short disk erased logs](bugs/services/a-short-disk-erased-logs.md)
 - [A stopped service's late task ended its successor](bugs/services/a-stopped-service-ended-its-successor.md)
 - [A successor waited for a folder that it had left (a regression from the fix of library-15)](bugs/services/a-successor-waited-for-a-folder-that-it-had-left.md)
 - [A tenant's output ended the controller (control-8)](bugs/services/a-tenants-output-ended-the-controller.md)
 - [A volume could not pass to an earlier service (upgrade-4)](bugs/services/a-volume-could-not-pass-to-an-earlier-service.md)
+- [A tenant whose user was unknown ran as root, or as another tenant](bugs/services/an-unknown-user-was-root.md)
 - [`apply` beside a handover lost the service (library-13)](bugs/services/apply-beside-a-restart-lost-the-service.md)
 - [`apply` could not mend a failing service beside its port's namesake (a regression from the fix of library-1)](bugs/services/apply-could-not-mend-a-failing-service.md)
 - [`apply` restarted a service away from its data (library-15)](bugs/services/apply-restarted-a-service-away-from-its-data.md)
 - [`apply` stopped a service that it could not start (upgrade-3)](bugs/services/apply-stopped-a-service-that-it-could-not-start.md)
+- [`apply` stops a service for a volume that cannot be mounted (apply-stops-a-service-for-a-volume-that-cannot-be-mounted)](bugs/services/apply-stops-a-service-for-a-volume-that-cannot-be-mounted.md)
+- [`down` skipped `before_stop`, and a blade's restart failed `stop`](bugs/services/before-stop-was-skipped-or-cut-off.md)
 - [`/dev/stderr` erased a service's log](bugs/services/dev-stderr-erased-the-log.md)
 - [`down` stranded the tasks of a host with another release (upgrade-10)](bugs/services/down-stranded-another-releases-tasks.md)
 - [Ended jobs bar a handover (upgrade-7)](bugs/services/ended-jobs-bar-a-handover.md)
@@ -699,6 +773,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Many jobs erased a running service's log and lock](bugs/services/many-jobs-erased-a-running-service.md)
 - [`apply` with other credentials restarted every service (upgrade-1)](bugs/services/other-credentials-restarted-every-service.md)
 - [Removing a blade under a waiting service killed the controller (a regression from the fix of library-1)](bugs/services/removing-a-blade-killed-the-controller.md)
+- [Root followed a tenant's links, and a mapped database's log was open to all](bugs/services/root-followed-a-tenants-links.md)
 - [`status` and `what-if` misled, and a service changed class](bugs/services/status-misled-and-a-service-changed-class.md)
 - [`stop` missed an attempt that was just starting](bugs/services/stop-missed-an-attempt-in-flight.md)
 - [A stopped service kept its name locked](bugs/services/stopped-service-kept-its-name-locked.md)
@@ -707,15 +782,21 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 
 ## Bugs: storage
 
+- [A backup beside volumes that come and go](bugs/storage/a-backup-beside-changing-volumes.md)
 - [A backup erased one that it could not read (backup-5)](bugs/storage/a-backup-erased-one-that-it-could-not-read.md)
 - [A backup listed chunks that were not on disk (backup-9)](bugs/storage/a-backup-listed-chunks-that-were-not-on-disk.md)
+- [A busy blade passes for a silent one](bugs/storage/a-busy-blade-passes-for-a-silent-one.md)
 - [A catch-up destroyed the only other copy](bugs/storage/a-catch-up-destroyed-the-only-other-copy.md)
+- [A choice served a mixture (recover-8, 9, 10, 11)](bugs/storage/a-choice-served-a-mixture.md)
+- [A closed connection's write landed on a newer one](bugs/storage/a-closed-connections-write-landed-later.md)
 - [A copy on xfs takes the room for overwrites (outside-12)](bugs/storage/a-copy-on-xfs-takes-the-room-for-overwrites.md)
+- [A copy that could not be read counted as one (record-1, disk-3, disk-6)](bugs/storage/a-copy-that-could-not-be-read-counted.md)
 - [A cut-off blade passed for current (keep-1b, copy-4, controller-17)](bugs/storage/a-cut-off-blade-passed-for-current.md)
 - [A deletion stalled both mirrors (storage-12)](bugs/storage/a-deletion-stalled-both-mirrors.md)
 - [A discard starved behind a rebuild (core-4)](bugs/storage/a-discard-starved-behind-a-rebuild.md)
 - [A failed backup filled its disk for good (backup-16)](bugs/storage/a-failed-backup-filled-its-disk.md)
 - [A failed last flush counted as a clean stop](bugs/storage/a-failed-last-flush-was-a-clean-stop.md)
+- [A failed read destroyed pages (disk-9, disk-2)](bugs/storage/a-failed-read-destroyed-pages.md)
 - [A failing blade blocked the rebuild (storage-14)](bugs/storage/a-failing-blade-blocked-the-rebuild.md)
 - [A flipped bit passed for a torn write (storage-K12)](bugs/storage/a-flipped-bit-passed-for-a-torn-write.md)
 - [A flushed volume fails its tasks (K21)](bugs/storage/a-flushed-volume-fails-its-tasks.md)
@@ -724,9 +805,11 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A kept copy was forgotten, overwritten or stuck (copies-6, copies-7, copies-2)](bugs/storage/a-kept-copy-was-forgotten-overwritten-or-stuck.md)
 - [A kept copy was never used (storage-4)](bugs/storage/a-kept-copy-was-never-used.md)
 - [A killed backup fails a mount that only overwrites](bugs/storage/a-killed-backup-fails-a-mount-that-only-overwrites.md)
+- [A later copy displaces an unsaved volume (a-later-copy-displaces-an-unsaved-volume)](bugs/storage/a-later-copy-displaces-an-unsaved-volume.md)
 - [A longer copy failed a volume's tasks (lease-6)](bugs/storage/a-longer-copy-failed-a-volumes-tasks.md)
 - [A lost leaf and an absent mirror](bugs/storage/a-lost-leaf-and-an-absent-mirror.md)
 - [A partial write was acknowledged and dropped (storage-11)](bugs/storage/a-partial-write-was-acknowledged-and-dropped.md)
+- [A planned step gave up the only good copy (disk-1, 4, 8, 10)](bugs/storage/a-planned-step-gave-up-the-only-good-copy.md)
 - [A prepared folder was trusted (backup-7)](bugs/storage/a-prepared-backup-folder-was-trusted.md)
 - [A read error taken for zeros (storage-15, storage-K13)](bugs/storage/a-read-error-taken-for-zeros.md)
 - [A blade exited when a rebuild did not fit (ops-2)](bugs/storage/a-rebuild-did-not-fit.md)
@@ -735,13 +818,18 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A refused write destroyed the good page (copies-5)](bugs/storage/a-refused-write-destroyed-the-good-page.md)
 - [A regrown volume read as zeros (control-2, backup-25)](bugs/storage/a-regrown-volume-read-as-zeros.md)
 - [A repair killed a full blade](bugs/storage/a-repair-killed-a-full-blade.md)
+- [A resize puts a volume out of reach (a-resize-puts-a-volume-out-of-reach)](bugs/storage/a-resize-puts-a-volume-out-of-reach.md)
+- [A resized volume does not mount on a full disk (a-resized-volume-does-not-mount-on-a-full-disk)](bugs/storage/a-resized-volume-does-not-mount-on-a-full-disk.md)
 - [A restore after a failed one restored nothing (backup-2, 19)](bugs/storage/a-restore-after-a-failed-one-restored-nothing.md)
+- [A restore fills the disks and ends another tenant's service (a-restore-fills-the-disks-and-ends-another-tenants-service)](bugs/storage/a-restore-fills-the-disks-and-ends-another-tenants-service.md)
 - [A restore went volume by volume (backup-10, 11, 1, 12, 3)](bugs/storage/a-restore-went-volume-by-volume.md)
 - [A snapshot spun on a nearly full disk](bugs/storage/a-snapshot-spun-on-a-nearly-full-disk.md)
 - [A stray copy may be the only one (storage-9, operator-3)](bugs/storage/a-stray-copy-may-be-the-only-one.md)
 - [An abandoned copy beat a restored one (upkeep-3, upkeep-4, audit-4)](bugs/storage/an-abandoned-copy-beat-a-restored-one.md)
 - [An earlier folder beat the current copy (storage-8, operator-9)](bugs/storage/an-earlier-folder-beat-the-current-copy.md)
+- [An export dropped writes at a stop, and failed others under load](bugs/storage/an-export-under-load.md)
 - [An idle volume waited for a lost blade (tools-15, copies-1)](bugs/storage/an-idle-volume-waited-for-a-lost-blade.md)
+- [An incomplete backup keeps a volume without its class (an-incomplete-backup-keeps-a-volume-without-its-class)](bugs/storage/an-incomplete-backup-keeps-a-volume-without-its-class.md)
 - [An interrupted backup left its snapshots](bugs/storage/an-interrupted-backup-left-its-snapshots.md)
 - [An interrupted restore bars growth after down and up](bugs/storage/an-interrupted-restore-bars-growth-after-down-and-up.md)
 - [Breaking links stopped a mirrored region (seventh-3)](bugs/storage/breaking-links-stopped-a-mirrored-region.md)
@@ -749,6 +837,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Copies stay on one host while the other is full](bugs/storage/copies-stay-on-one-host.md)
 - [Deleting a clone stalled both mirrors](bugs/storage/deleting-a-clone-stalled-both-mirrors.md)
 - [Freed room was kept (storage-7)](bugs/storage/freed-room-was-kept.md)
+- [Moved snapshots filled a disk (ops-13)](bugs/storage/moved-snapshots-filled-a-disk.md)
 - [No reserve without FIEMAP (copies-3), and no room for other files (admin-11)](bugs/storage/no-reserve-without-fiemap.md)
 - [A lone copy's flushes were not sealed during a rebuild](bugs/storage/no-seal-during-a-rebuild.md)
 - [One bad block erased a store (storage-K13b)](bugs/storage/one-bad-block-erased-a-store.md)
@@ -763,4 +852,6 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Tenants' limits and deletions stopped backups and restores (backup-20, 23, 4)](bugs/storage/tenants-limits-stopped-backups.md)
 - [The kernel cannot pin paged memory (outside-8)](bugs/storage/the-kernel-cannot-pin-paged-memory.md)
 - [Three flaws in the fixes for bad and full disks (keep-3, keep-4, keep-5)](bugs/storage/three-flaws-in-the-fixes-for-bad-and-full-disks.md)
+- [Three more faults of a restore](bugs/storage/three-more-faults-of-a-restore.md)
 - [Three ways to lose a flush unnoticed (storage-K12b, files-1, down-1)](bugs/storage/three-ways-to-lose-a-flush-unnoticed.md)
+- [Upkeep stalled and killed storage blades (size-1, disk-7)](bugs/storage/upkeep-stalled-and-killed-storage-blades.md)
