@@ -65,8 +65,15 @@ fn show_time(unix_seconds: u64) -> String {
 /// Deletes the volumes of [`TENANT`] whose names are `wanted`.
 fn clear(session: &mut Session, rack: RackId, wanted: impl Fn(&str) -> bool) -> anyhow::Result<()> {
     let volumes = session.current(rack, false)?.volumes.into_iter();
-    let mut leftovers = volumes.filter(|it| it.tenant == TENANT && wanted(&it.name));
-    leftovers.try_for_each(|it| session.commit(rack, Command::Delete { name: working(it.name), durable: true }))
+    for name in volumes.filter(|it| it.tenant == TENANT && wanted(&it.name)).map(|it| working(it.name)) {
+        // Another command may be deleting them too.
+        if let Err(error) = session.commit(rack, Command::Delete { name: name.clone(), durable: true })
+            && inventory(session, rack)?.volumes.iter().any(|(it, _)| it.name == name)
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -13,10 +13,11 @@ use crate::operate::Session;
 use crate::operate::revocation::revocations;
 use crate::tasks::detach::await_first_attempt;
 use anyhow::{Context, anyhow, bail, ensure};
+use fatewire_client::{Options, Task};
 use fatewire_cluster::ready;
 use fatewire_control_state::inventory::{Inventory, SavedService};
 use fatewire_control_state::query::{Answer, Listing, Query};
-use fatewire_control_state::status::{PartHealth, RegionStatus};
+use fatewire_control_state::status::{PartHealth, RegionStatus, TaskHealth};
 use fatewire_files::is_volume;
 use fatewire_net::Keyring;
 use fatewire_sys::mount::device_number;
@@ -259,6 +260,11 @@ fn check_in_place(racks: &[SavedRack], origin: &str, now: &[RegionStatus]) -> an
     Ok(())
 }
 
+/// The name of the task by which other restores see that the working volumes of `run` are still needed.
+fn holder_of(run: &str) -> String {
+    format!("restore-{}", run.trim_end_matches('.'))
+}
+
 /// The racks that the backup's go into.
 fn targets(racks: &[SavedRack]) -> BTreeSet<RackId> {
     racks.iter().map(|it| it.rack).collect()
@@ -479,6 +485,20 @@ impl Restore {
     fn put_volumes(&mut self, racks: &[SavedRack]) -> anyhow::Result<()> {
         let (targets, run) = (targets(racks), format!("{:08x}.", rand::random::<u32>()));
         targets.iter().try_for_each(|rack| self.clear_leftovers(*rack))?;
+        let has_work =
+            |it: &&SavedRack| it.inventory.volumes.iter().any(|(volume, _)| !self.is_done(it.rack, &volume.name));
+        let open = |rack| {
+            let options = Options {
+                tenant: Some(TENANT.into()),
+                rack: Some(rack),
+                name: Some(holder_of(&run)),
+                ..Options::default()
+            };
+            Task::open_in(&self.session.config, &options)
+                .with_context(|| format!("cannot restore the volumes of rack {rack}"))
+        };
+        let filled: BTreeSet<_> = racks.iter().filter(has_work).map(|it| it.rack).collect();
+        let holders = filled.into_iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
         let outcome = self.stage(racks, &run).and_then(|mut staged| {
             targets.iter().try_for_each(|&rack| {
                 let services = self.missing(rack, racks).into_iter().map(key).collect();
@@ -490,6 +510,7 @@ impl Restore {
             // The next restore deletes what this cannot.
             let _ = clear(&mut self.session, rack, |name| name.starts_with(STAGED) && name.contains(&run));
         }
+        holders.into_iter().for_each(|it| drop(it.close(0)));
         outcome
     }
 
@@ -498,11 +519,16 @@ impl Restore {
         staged_in(self.before[&rack].log.as_ref().map(|(era, _)| era.id).unwrap_or_default())
     }
 
-    /// Deletes the working volumes of the restores that were interrupted, which are those that are filling none.
+    /// Deletes the working volumes of the restores that were interrupted, which are those that have no task.
     fn clear_leftovers(&mut self, rack: RackId) -> anyhow::Result<()> {
         let run_of = |name: &str| name.rsplit_once('.').map(|(run, _)| run.to_owned());
         let working = || self.present.iter().filter(|it| it.rack == rack && it.tenant == TENANT);
-        let busy: BTreeSet<_> = working().filter(|it| it.tasks > 0).map(|it| run_of(&it.name)).collect();
+        let tasks = self.session.current(rack, true)?.tasks.into_iter();
+        let holders =
+            Vec::from_iter(tasks.filter(|it| it.tenant == TENANT && it.state == TaskHealth::Running).map(|it| it.name));
+        let is_held = |name: &str| name.rsplit('.').nth(1).is_some_and(|run| holders.contains(&holder_of(run)));
+        let busy: BTreeSet<_> =
+            working().filter(|it| it.tasks > 0 || is_held(&it.name)).map(|it| run_of(&it.name)).collect();
         let is_left = |name: &str| {
             [STAGED, STAGED_EARLIER].iter().any(|it| name.starts_with(it)) && !busy.contains(&run_of(name))
         };
