@@ -1,22 +1,10 @@
-"""After a forced recovery, `backup` and `snapshot` copy a mapped SQLite database without its journal, and say nothing.
+"""After a forced recovery, no backup, clone or other folder may get a mapped SQLite database without its journal.
 
-A writer opens a database on a `--map` volume in WAL mode while one replica is away, and commits 50 rows with full syncs. The other two
-replicas lose their disks. The operator forces a recovery and accepts the loss, and the seal ends the writer. `backup` and `volume snapshot`
-then exit with 0, and their copies lack every row. A reader in another folder finds none either. With MODE=crash the database has the
-default journal, the seal ends the writer in a transaction, and all three show half of it.
-
-Promises: docs/snapshots.md (a copy has whole transactions, and "is refused while the database is open in WAL mode or has a crashed
-writer's journal"), docs/storage.md (other paths are refused while there is a journal), and docs/restoring.md (a sealed rack "trusts
-nothing that [a lost command] could have changed").
-
-Cause (read): the record of a journal is only in the log (control-state/src/journals.rs:45), and `seal` (roll_call.rs:126) leaves
-`state.journals` as the old log has it. It could mark the volumes as it does for `unsure_sizes`, and refuse those with SQLite's header.
-
-CONTROL=1 takes the replica away only after the writer has begun, so the recovery keeps the record.
+A writer opens a database in WAL mode while one replica is away, and commits 50 rows. The other two replicas lose their disks, and the
+operator accepts the loss. With MODE=crash the database has the default journal, and the seal ends the writer in a transaction.
+CONTROL=1 takes the replica away only after the writer has begun.
 """
 # id: recover-1 at 27a980e6
-# expected to fail: Backups, clones and other folders get a mapped SQLite database without its journal: commits are missing, or half a transaction shows.
-# loss: lost data
 # variants: MODE=crash
 
 import sqlite3
@@ -78,7 +66,7 @@ def test():
         if has_backup:
             rack("restore", rack.path("saved"), "--only", "default/db")
         found["the backup"] = read("restored", "db") if has_backup else "refused"
-        return not set(found.values()) <= {RIGHT, "refused"}, f"the sum is {RIGHT}, and beside its journal {at_home}; but: {found}"
+        return at_home != RIGHT or not set(found.values()) <= {RIGHT, "refused"}, f"the sum is {RIGHT}, and beside its journal {at_home}; but: {found}"
 
 
 main(test)

@@ -82,6 +82,11 @@ impl JournalFiles {
         !self.are_hot() && matches!(self.open("-wal"), Ok(None)) && sync().is_ok()
     }
 
+    /// Whether there is a journal or a log, even an empty one.
+    pub fn exist(&self) -> bool {
+        ["-journal", "-wal"].into_iter().any(|suffix| matches!(self.open(suffix), Ok(Some(_))))
+    }
+
     fn open_folder(&self) -> io::Result<File> {
         Ok(openat(&self.folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
     }

@@ -9,6 +9,7 @@ use crate::mount_table::is_volume;
 use fatewire_client::lock::{Action, Lock, Owner};
 use fatewire_client::{Attachment, Error, Refusal, Task};
 use fatewire_wire::RegionId;
+use fatewire_wire::era::JOURNAL_UNKNOWN;
 use fatewire_wire::service::{Journal, Need};
 use std::collections::BTreeMap;
 use std::io;
@@ -128,7 +129,14 @@ impl Journals {
         if !self.turns.contains_key(&lock.owner) && self.files.are_hot() {
             self.note(Journal::Found).or_else(|error| if self.files.are_hot() { Err(error) } else { Ok(()) })?;
         }
-        self.note(journal)?;
+        match self.note(journal) {
+            // After a seal, an empty journal marks the place of a database that has none.
+            Err(Error::Refused(Refusal::Invalid(why))) if why.contains(JOURNAL_UNKNOWN) && self.files.exist() => {
+                self.note(Journal::Found)?;
+                self.note(journal)?;
+            }
+            noted => noted?,
+        }
         self.turns.insert(lock.owner, turn);
         self.writer = lock.is_exclusive.then_some(lock.owner).or(self.writer);
         Ok(true)

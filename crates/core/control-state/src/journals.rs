@@ -2,9 +2,11 @@
 //!
 //! A cut waits for a moment at which none of its sources needs a journal. From then until it is taken, writers wait for the cut.
 
+use crate::state::RegionKind;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::cut::{CutEnd, CutRow, NewCut};
+use fatewire_wire::era::{JOURNAL_UNKNOWN, WENT_BACK};
 use fatewire_wire::service::Journal;
 use fatewire_wire::view::Change;
 use fatewire_wire::{MapId, RegionId, TaskId};
@@ -12,6 +14,8 @@ use std::collections::BTreeMap;
 
 /// The longest name of a journal's place.
 const PLACE_BYTES_MAX: usize = 8192;
+
+const FIND_IT: &str = "run `begin exclusive; commit` on it at the PATH where it was last written, after `touch PATH-journal` if it has no journal or log there";
 
 /// Whether a `recorded` place is `place`. Earlier releases left out the id of the volume that holds it.
 fn is_at(recorded: &str, place: &str) -> bool {
@@ -35,6 +39,13 @@ impl Rack {
         let Some(region) = row.map(|row| row.region) else {
             return invalid(format!("the task has no mapping {mapping}, or its path is too long"));
         };
+        if self.is_journal_unknown(region) {
+            if journal != Journal::Found || self.state.journals.values().any(|(other, _)| *other == place) {
+                return invalid(format!("{WENT_BACK}, so {JOURNAL_UNKNOWN}; {FIND_IT}"));
+            }
+            self.state.journals.insert(region, (place, Journal::Kept));
+            return Ok(());
+        }
         let is_being_cut = self.view().cuts.values().any(|row| concerns(row, region) && !row.awaits_journals());
         // Its first lock has shown that no other database has a journal there. A tenant's word counts only for its own.
         if matches!(journal, Journal::Begun | Journal::Kept) && self.has(Feature::OwnPlaces) {
@@ -48,7 +59,9 @@ impl Rack {
                 self.review_cuts(id);
             }
         }
-        let may_have_forgotten = self.state.roll.sure_users.is_some();
+        // A seal records its doubt only for volumes.
+        let may_have_forgotten =
+            self.state.roll.sure_users.is_some() && self.state.regions[&region].kind != RegionKind::Volume;
         let (journals, regions) = (&mut self.state.journals, &self.state.regions);
         match (journals.get(&region), journal) {
             (Some((_, Journal::Begun)), Journal::Read) => {}
@@ -77,6 +90,17 @@ impl Rack {
         Ok(())
     }
 
+    /// Takes every volume for a database whose journal may be anywhere. Only those who read it can tell whether it is one.
+    pub(crate) fn doubt_journals(&mut self) {
+        let volumes = self.state.regions.iter().filter(|(_, info)| info.kind == RegionKind::Volume);
+        let writable = volumes.map(|(id, _)| *id).filter(|id| !self.state.view.regions[id].is_read_only);
+        self.state.journals.extend(writable.map(|id| (id, (JOURNAL_UNKNOWN.to_owned(), Journal::Kept))));
+    }
+
+    fn is_journal_unknown(&self, region: RegionId) -> bool {
+        self.state.journals.get(&region).is_some_and(|(place, _)| place == JOURNAL_UNKNOWN)
+    }
+
     /// Tells the cuts of `region` whether they must wait for it.
     fn review_cuts(&mut self, region: RegionId) {
         let cuts = self.view().cuts.iter().filter(|(_, row)| concerns(row, region));
@@ -93,12 +117,18 @@ impl Rack {
     /// The place of the journal without which a cut of `source` may be incomplete now.
     pub(crate) fn needed_journal(&self, source: RegionId, request: &NewCut) -> Option<&String> {
         let (place, journal) = self.state.journals.get(&source)?;
-        (*journal == Journal::Kept && !request.ignores_journal).then_some(place)
+        let mut users = self.index.maps_of_region.of(source).map(|mapping| self.view().mappings[&mapping].task);
+        let is_file_system = place == JOURNAL_UNKNOWN && users.any(|task| self.volume_of(task).is_some());
+        (*journal == Journal::Kept && !request.ignores_journal && !is_file_system).then_some(place)
     }
 
     /// Refuses a cut that needs a journal which no running transaction is about to give up.
     pub(crate) fn check_journal(&self, source: RegionId, request: &NewCut) -> CommandResult {
         match self.needed_journal(source, request) {
+            Some(place) if place == JOURNAL_UNKNOWN => invalid(format!(
+                "{} holds a SQLite database, and since {WENT_BACK}, {JOURNAL_UNKNOWN}; {FIND_IT}",
+                self.state.regions[&source].title()
+            )),
             Some(place) if !self.is_locked_exclusively(source) => invalid(format!(
                 "SQLite keeps part of {} in a journal beside {place}, since it is open in WAL mode or its writer has \
                  crashed; close it, or run `begin exclusive; commit` on it there. `fatewire volume clone \

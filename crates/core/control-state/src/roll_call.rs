@@ -195,6 +195,7 @@ impl Rack {
             let is_sure = !self.is_user_unknown(DEFAULT_TENANT);
             self.state.roll.sure_users = Some(is_sure.then(|| DEFAULT_TENANT.to_owned()).into_iter().collect());
             self.doubt_use_of_mounts();
+            self.doubt_journals();
         }
     }
 

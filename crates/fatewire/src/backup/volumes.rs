@@ -7,12 +7,14 @@ use super::archive::{Archive, Chunks, Manifest, SavedRack};
 use super::gap::{Gap, later};
 use super::{TENANT, inventory, pages, title, working};
 use crate::operate::Session;
+use crate::operate::snapshots::holds_database;
 use anyhow::{Context, ensure};
 use fatewire_client::{Options, Task};
 use fatewire_control_state::inventory::Inventory;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName, Reply};
 use fatewire_wire::cut::NewCut;
+use fatewire_wire::era::JOURNAL_UNKNOWN;
 use fatewire_wire::{RackId, TaskId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -28,6 +30,8 @@ type Volume = (NewRegion, bool);
 struct Share {
     volumes: Vec<(Volume, Chunks)>,
     unsaved: BTreeMap<RegionName, String>,
+    /// The volumes that a seal has left in doubt, each with the reason why it is unsaved if it turns out to be a database.
+    suspects: BTreeMap<RegionName, String>,
     /// The bytes that the archive lacked.
     written: u64,
 }
@@ -87,6 +91,13 @@ impl Share {
             let like = taken.get(&working(&snapshot)).context("one of this backup's snapshots has been deleted")?;
             let volume = NewRegion { name, ..(*like).clone() };
             add_class(&mut saved.inventory.spec, &volume, &now.spec);
+            if let Some(why) = self.suspects.remove(&volume.name) {
+                let found = holds_database(&session.config, rack, &working(&snapshot));
+                if found.as_ref().map_or(true, |it| *it) {
+                    self.unsaved.insert(volume.name, found.map_or_else(|error| format!("{error:#}"), |_| why));
+                    continue;
+                }
+            }
             match pages::save(&session.config, (rack, &snapshot), archive) {
                 Ok((chunks, bytes)) => {
                     self.volumes.push(((volume, is_read_only), chunks));
@@ -124,12 +135,15 @@ impl Share {
                 is_read_only: true,
                 nonce,
                 recipient: Some(TENANT.into()),
-                ignores_journal: false,
+                ignores_journal: self.suspects.contains_key(&volume.name),
             };
             let command = Command::CutTogether { holder, requests: snapshots.iter().map(request).collect() };
             match session.commit_patiently(rack, &command) {
                 Ok(Reply::Hindered(hindrances)) => {
-                    self.unsaved.extend(hindrances);
+                    for (name, why) in hindrances {
+                        if why.contains(JOURNAL_UNKNOWN) { &mut self.suspects } else { &mut self.unsaved }
+                            .insert(name, why);
+                    }
                     deadline = Instant::now() + CANCELLED_MAX;
                 }
                 Ok(_) => return Ok(snapshots),

@@ -4,8 +4,12 @@ use super::region::Regions;
 use crate::cli::Global;
 use crate::units::{self, show_size};
 use anyhow::Context;
-use fatewire_wire::command::Command;
+use fatewire_client::{Options, Task};
+use fatewire_config::Config;
+use fatewire_wire::RackId;
+use fatewire_wire::command::{Command, RegionName};
 use fatewire_wire::cut::NewCut;
+use fatewire_wire::era::JOURNAL_UNKNOWN;
 use serde_json::json;
 
 /// What can be done to a volume while it is in use.
@@ -64,10 +68,33 @@ pub fn run(global: &Global, action: Action) -> anyhow::Result<()> {
         recipient: None,
         ignores_journal,
     };
-    volumes.session.commit_patiently(rack, &Command::Cut(request))?;
+    let cut = volumes.session.commit_patiently(rack, &Command::Cut(request.clone()));
+    if cut.as_ref().is_err_and(|it| it.to_string().contains(JOURNAL_UNKNOWN))
+        && !holds_database(&volumes.session.config, rack, &request.source)
+            .with_context(|| format!("cannot tell whether {source} holds a database that needs its journal"))?
+    {
+        volumes.session.commit_patiently(rack, &Command::Cut(NewCut { ignores_journal: true, ..request }))?;
+    } else {
+        cut?;
+    }
     let noun = if is_read_only { "snapshot" } else { "volume" };
     global
         .print(&json!({ "name": name, "rack": rack, "origin": source }), || format!("made {noun} {name} from {source}"))
+}
+
+/// Whether a volume begins as a SQLite database does.
+pub fn holds_database(config: &Config, rack: RackId, volume: &RegionName) -> anyhow::Result<bool> {
+    const HEADER: [u8; 16] = *b"SQLite format 3\0";
+    let options = Options {
+        tenant: Some(volume.tenant.clone()),
+        rack: Some(rack),
+        maps: vec![volume.name.clone()],
+        ..Options::default()
+    };
+    let (task, mut found) = (Task::open_in(config, &options)?, [0; HEADER.len()]);
+    let read = task.port().and_then(|mut port| port.read(&task.maps()[0], 0, &mut found));
+    read.and(task.close(0))?;
+    Ok(found == HEADER)
 }
 
 fn resize(global: &Global, name: &str, bytes: u64) -> anyhow::Result<()> {

@@ -17,6 +17,9 @@ use std::collections::BTreeSet;
 /// The cause of all that a seal ends.
 pub const WENT_BACK: &str = "the controller's log went back";
 
+/// Stands for the place of a mapped database's journal after a seal.
+pub const JOURNAL_UNKNOWN: &str = "the rack may have forgotten where its journal is";
+
 /// The present era of a rack's log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
