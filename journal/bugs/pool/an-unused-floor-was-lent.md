@@ -11,6 +11,7 @@ A task that grows within its floor on a short host stands still while the host r
 
 **What failed.** The subtraction alone fed back on a host with memory blades: each eviction took twice its size, which called for the next, until the loan was 0 and the host short. There a loan now comes back only for a new floor.
 Even then the cache had 245 to 322 MiB locally, since it grew faster than the blades packed. Hence the wait.
+That still ran out on busy cores: a blade counted its own free frames as available, so it saw no need to give back the 150 MiB that packing had freed. It now judges that by the host's figures.
 
 **Cost.** Unused floors and fixed caps are no longer lent on a host with the default pool. A task in its floor can stand still for seconds on a short host.
 

@@ -29,6 +29,7 @@ const MARGIN_MAX: u64 = 20 << 20;
 
 /// A task within its floor waits until the host's memory has not risen for this long.
 const PATIENCE: Duration = Duration::from_secs(3);
+const FILLING_PERIOD: Duration = Duration::from_millis(4);
 
 /// While nothing is left before the slack, a task that has written this much between two figures has its descriptors watched for
 /// `WATCH`. A file that fills fast is open for a good part of the time, however briefly each time.
@@ -60,7 +61,12 @@ impl Restraint {
         let (last, now) = (std::mem::replace(&mut self.seen, shortage), Instant::now());
         let Some(Shortage { total, available, .. }) = shortage else { return Duration::MAX };
         let ceiling = Ceiling { total, available };
-        if last != shortage {
+        // The figures stand still if the host recovers as fast as a task fills its floor, whose cap must still follow it.
+        let is_filling = self.applies && floor > 0 && {
+            let used = program.reading().used_bytes;
+            self.may_wait(used, floor) && used > self.first_used + MARGIN_MIN / 4
+        };
+        if last != shortage || is_filling {
             self.restrain(last, ceiling, floor, program);
         }
         let is_watched = self.watched_until.is_some_and(|end| now < end);
@@ -71,7 +77,13 @@ impl Restraint {
                 end_if_grown(self.files.measure(files.into_iter()), ceiling, program);
             }
         }
-        if is_watched { WATCH_PERIOD.max(now.elapsed()) } else { Duration::MAX }
+        if is_watched {
+            WATCH_PERIOD.max(now.elapsed())
+        } else if is_filling {
+            FILLING_PERIOD
+        } else {
+            Duration::MAX
+        }
     }
 
     /// Acts on figures that differ from the `last`.
@@ -85,23 +97,29 @@ impl Restraint {
         if !self.applies {
             return;
         }
-        let may_wait = used < floor && (self.wait.is_none() || self.is_waiting());
+        let may_wait = self.may_wait(used, floor);
         if may_wait {
             (self.first_used, self.cap_max, self.growth.added) = (used, u64::MAX, 0);
         }
-        let allowed = used.max(self.first_used + ceiling.left() / LEFT_PER_SHARE);
+        let share = if may_wait { ceiling.left() / 2 } else { ceiling.left() / LEFT_PER_SHARE };
+        let allowed = used.max(self.first_used + share);
         self.cap_max = self.cap_max.min(allowed + (used / USED_PER_MARGIN).clamp(MARGIN_MIN, MARGIN_MAX));
         let added = self.growth.measure(program.processes().map(|id| (id, Resident::of(id))));
         if may_wait {
             let best = self.wait.filter(|(best, _)| *best >= available).unwrap_or((available, Instant::now()));
-            let must_wait = ceiling.left() < ceiling.slack() / 2 && (self.wait.is_some() || added.is_some());
+            let must_wait = ceiling.left() < ceiling.slack() / 4 * 3 && (self.wait.is_some() || added.is_some());
             self.wait = must_wait.then_some(best);
+        } else {
+            end_if_grown(added.map(|pages| pages * PAGE), ceiling, program);
         }
-        end_if_grown(added.map(|pages| pages * PAGE), ceiling, program);
         let written = program.processes().filter_map(proc::written_bytes).sum();
         if self.written.replace(written).is_some_and(|last| written >= last + WRITTEN_MIN) && ceiling.left() == 0 {
             self.watched_until = Some(Instant::now() + WATCH);
         }
+    }
+
+    fn may_wait(&self, used: u64, floor: u64) -> bool {
+        used < floor && (self.wait.is_none() || self.is_waiting())
     }
 
     /// Whether the program must stand still until the host has room for more of its floor.
