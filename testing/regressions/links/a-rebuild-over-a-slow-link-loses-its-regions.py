@@ -2,14 +2,7 @@
 
 Host b's link carries 2 Mbit/s, and the switch has 32 pipelines. The other copy's blade is killed.
 CONTROL=1 has the same link and the same kill, and only one page to copy.
-
-Promise 1 says that an acknowledged write survives any one memory blade's crash, and docs/failures.md that a slow link is no silence
-"as long as it carries anything". But every pipeline asks for a chunk of 256 KiB at once, and only a whole frame counts as a sign of
-life. After 20 s without one on some lane, the switch declares the last copy's blade dead.
 """
-# expected to fail: If a memory blade crashes and its mirror is behind a very slow link, the rebuild's own chunks can get the mirror declared dead, and its regions are lost.
-# loss: One blade's crash loses idle mirrored regions, if the mirror's link is very slow.
-# race: It depends on how TCP shares the link among the lanes.
 
 import os
 

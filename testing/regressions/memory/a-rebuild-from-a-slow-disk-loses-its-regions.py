@@ -2,12 +2,7 @@
 
 The disk-memory blade's disk is sound, and does 100 reads a second. Four spread regions were written in random order, and nobody
 uses them when their DRAM blade is killed. CONTROL=1 has the same kill, and a disk with no limit.
-
-Promise 1 says that an acknowledged write survives any one memory blade's crash. But each pipeline asks the disk for four chunks of 64
-pages at once, and its lane answers only once it has read them all. After 20 s, the switch declares the last copy's blade dead.
 """
-# expected to fail: If a DRAM blade crashes and its disk-memory mirror is on a spinning disk, the rebuild's own reads can get the mirror declared dead, and all its regions are lost.
-# loss: One blade's crash loses idle regions with `second_copy = "disk"`, if that disk is slow.
 
 import os
 import random

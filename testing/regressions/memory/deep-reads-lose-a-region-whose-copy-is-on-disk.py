@@ -2,12 +2,7 @@
 
 The disk-memory blade's disk is sound, and does 100 reads a second. A spread region's DRAM blade is killed while 32 connections each
 ask for 256 scattered pages. CONTROL=1 has the same disk and the same kill, and each connection asks for 4.
-
-Promise 1 says that an acknowledged write survives any one memory blade's crash. But a blade's lane sends none of its answers until it
-has handled all the frames of one read from the link. After 20 s without a word, the switch declares the last copy's blade dead.
 """
-# expected to fail: If a DRAM blade crashes and its disk-memory mirror gets more reads at once than its disk does in 20 s, the mirror is declared dead too, and the region is lost.
-# loss: One blade's crash loses a region with `second_copy = "disk"`, if reads queue for 20 s on a slow disk.
 
 import os
 import random

@@ -1,14 +1,7 @@
-"""`down` must not end a task on another host without saying so.
+"""`down` does not end a task on another host whose class dies with any copy of its memory.
 
-Promise: "If tasks on other hosts need this host's parts, only its processor blades stop" (`fatewire down --help`).
-
-A task on host a has the built-in class `complete`, so it dies with any copy of its memory. One copy is on host c. `what-if c` names
-the task, and `restart` would refuse. But `down` on c exits with 0, and the task fails.
-
-Cause (read): `needs` (crates/fatewire/src/launch/spare.rs) looks only for a last copy, and does not ask `what-if`.
-
-CONTROL=1 gives the task the default class."""
-# expected to fail: `down` on one host exits with 0 and ends other hosts' tasks whose class dies with any copy.
+A task on host a has the built-in class `complete`, and one copy is on host c. CONTROL=1 gives the task the default class.
+"""
 
 from harness import CONTROL, SpreadRack, main, need, say, wait
 

@@ -1,12 +1,7 @@
 """After `down` and `up`, sound storage blades with many volumes on spinning disks are not declared dead.
 
 Each `fdatasync` takes 15 ms from the `up` on, and two pipelines have 3,000 small volumes. CONTROL=1 has the same disks and 100 volumes.
-
-Promise 10 says that an ordinary restart needs no operator. After a cold start the switch stamps a new term on every extent at
-once. A blade syncs twice for each stamp, and sends none of its answers until it has handled all the frames of one read.
-After 20 s without a word the switch declares both blades dead, and their restart begins the same again.
 """
-# expected to fail: After `down` and `up`, storage blades on spinning disks with over about 1,200 extents on each pipeline are declared dead again and again, and no volume serves for minutes.
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import CONTROL, Rack, main, until, wait
 
 VOLUMES = 100 if CONTROL else 3000
-SLOW_DISK = "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=15000"
 
 
 def test():
@@ -31,8 +25,8 @@ def test():
             list(pool.map(lambda nth: rack("volume", "create", f"v{nth}", "--size", "1MiB"), range(VOLUMES)))
         until("the volumes to open", lambda: serving() == VOLUMES, 120, 0.5)
         rack("down")
-        tracer = "strace", "-f", "--seccomp-bpf", "-o", "/dev/null", *SLOW_DISK
-        rack.launch(*tracer, *rack.argv("up", "--detach"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        slow = {**rack.env, "LD_PRELOAD": str(rack.build("slow_sync.c", "-shared", "-fPIC"))}
+        rack.launch(*rack.argv("up", "--detach"), env=slow, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         until("the controller", lambda: rack.attempt("events").returncode == 0, 60, 0.5)
         wait(lambda: deaths() or serving() == VOLUMES, 45, 1)
         dead, count = deaths(), serving()

@@ -2,12 +2,7 @@
 
 Both disks do 60 reads a second, and the volume is not in the page cache. Eight connections each ask for 256 scattered pages at once.
 CONTROL=1 has the same disks, and each connection asks for 16.
-
-A blade is meant to die only if it "moves no pages" for 20 s (docs/failures.md). But its lane sends none of its answers until it has
-handled all the frames of one read from the link, and the switch lets one tenant queue 2,048 reads there.
 """
-# expected to fail: A storage blade on a spinning disk is declared dead if about 2,000 scattered reads of uncached pages reach it at once.
-# race: The reads must reach the blade together.
 
 import os
 import random

@@ -236,6 +236,11 @@ pub trait Pages: Send + 'static {
     /// The same, for the ascending pages of a chunk. A store that reads ahead by itself needs no hint.
     fn expect_copying(&self, _pages: &[u32]) {}
 
+    /// Begins a step of copying, and returns a test of whether that may go on reading.
+    fn begin_step(&self) -> impl Fn() -> bool + use<Self> {
+        || true
+    }
+
     /// The first page from `page` on that is not a hole.
     fn next_filled(&self, page: u32) -> Option<u32>;
 

@@ -43,7 +43,7 @@ pub fn check_host(global: &Global) -> anyhow::Result<()> {
     let mut session = Session::open_as_operator(global).context(cannot_ask)?;
     // Without the controller, the processor blades of the racks in the description are asked.
     drop(session.find_all_racks(global));
-    let verdict = check_leaving(&mut session, own);
+    let verdict = check_leaving(global, &mut session, own);
     if verdict.is_err() {
         // A replica that misses this only makes other hosts more careful.
         drop(session.client.leave(Vec::new()));
@@ -52,14 +52,14 @@ pub fn check_host(global: &Global) -> anyhow::Result<()> {
 }
 
 /// Tells the controller that the `own` processes are about to stop, and checks what that would cost.
-fn check_leaving(session: &mut Session, own: Vec<Process>) -> anyhow::Result<()> {
+fn check_leaving(global: &Global, session: &mut Session, own: Vec<Process>) -> anyhow::Result<()> {
     let mut gone: Vec<_> = own.iter().map(|(name, _)| name.clone()).collect();
     let known = session.client.leave(own).ok().and_then(|leaving| Some((leaving, session.status(true).ok()?)));
     let (leaving, status) = known.unwrap_or_default();
     let is_current = |rack: RackId| status.racks.iter().any(|it| it.rack == rack && it.stale.is_none());
 
     // Tasks go on without a majority, so their processor blades are asked instead.
-    let config = &session.config;
+    let config = session.config.clone();
     let serves = |rack| config.local().any(|part| part.kind == PartKind::Controller || part.rack == rack);
     let unknown = config.of_kind(PartKind::Processor).filter(|it| !is_current(it.rack) && serves(it.rack));
     let unknown: Vec<_> = unknown.filter(|part| part.host != config.host).collect();
@@ -76,8 +76,21 @@ fn check_leaving(session: &mut Session, own: Vec<Process>) -> anyhow::Result<()>
     let also_leaving = status.parts.iter().filter(|part| leaving.contains(&(part.name.clone(), part.pid)));
     gone.extend(also_leaving.map(|part| part.name.clone()));
     let running = status.tasks.iter().filter(|task| task.state == TaskHealth::Running && is_current(task.rack));
+    let elsewhere =
+        |task: &&TaskStatus| status.parts.iter().any(|it| it.name == task.processor && it.host != config.host);
+    let mut doomed = Vec::new();
+    for rack in running.clone().filter(elsewhere).map(|task| task.rack).collect::<BTreeSet<_>>() {
+        // A class may die with any copy.
+        let blades = status.parts.iter().filter(|it| it.rack == rack && it.kind == PartKind::Memory && it.groups > 0);
+        let blades = Vec::from_iter(blades.map(|it| it.name.clone()).filter(|name| gone.contains(name)));
+        if !blades.is_empty() {
+            let tasks = domain::what_if_parts(global, session, rack, &blades)?.tasks;
+            doomed.extend(tasks.into_iter().map(|it| (rack, it.tenant, it.name)));
+        }
+    }
+    let is_doomed = |task: &TaskStatus| doomed.contains(&(task.rack, task.tenant.clone(), task.name.clone()));
     let processors: BTreeSet<_> =
-        running.filter(|task| needs(&status, task, &gone)).map(|task| &task.processor).collect();
+        running.filter(|task| needs(&status, task, &gone) || is_doomed(task)).map(|task| &task.processor).collect();
     let needy = status.parts.iter().filter(|part| processors.contains(&part.name) && part.host != config.host);
     refuse_for(needy.map(|part| &part.host), "still need its other parts")
 }

@@ -532,6 +532,11 @@ impl<M: Medium> Pages for DiskPages<M> {
         Ok(())
     }
 
+    fn begin_step(&self) -> impl Fn() -> bool + use<M> {
+        let began = Instant::now();
+        move || began.elapsed() < STEP_TIME
+    }
+
     fn next_filled(&self, page: u32) -> Option<u32> {
         let Self { shared, group, .. } = self;
         let search = |state: &mut State| Ok(state.index.next_filled(&shared.medium, *group, page)?);

@@ -42,6 +42,8 @@ pub struct Options {
     pub polling_cores: Vec<usize>,
     /// Whether busy links from this host to the data lanes switch to shared memory.
     pub shared_memory: bool,
+    /// Whether a frame may keep a data lane waiting for a disk. Such lanes send their answers before a long batch has ended.
+    pub waits_for_disk: bool,
     /// The most descriptors that the part may need at once. They are reserved at the start, which costs the kernel 8
     /// bytes each.
     pub descriptors: u64,
@@ -99,6 +101,7 @@ where
                 }
                 driver.offers_rings = options.shared_memory;
                 driver.writes_early = options.spin;
+                driver.waits_for_disk = options.waits_for_disk;
                 driver.preview = Data::preview;
                 driver.idle.boost();
                 if options.spin {

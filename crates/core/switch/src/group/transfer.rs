@@ -203,8 +203,11 @@ impl Group {
         for corrupt in unread.iter().filter(|_| is_chunk) {
             self.repair(corrupt.page, from);
         }
-        // A source stops early once it has filled a chunk. The job then ends there too.
+        // A source stops early once it has filled a chunk, or if its disk is slow. The job then ends there too.
         if running.unread.as_ref().is_none_or(|earlier| earlier.last().is_some_and(|last| end <= last.page)) {
+            if !is_chunk && end < running.job.range.end {
+                self.transfers.queue.push_front(Job { range: end..running.job.range.end, ..running.job });
+            }
             running.job.range.end = end;
         }
         if let Some(earlier) = &running.unread {

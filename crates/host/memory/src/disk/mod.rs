@@ -202,6 +202,11 @@ impl Pages for DiskMemoryPages {
         self.expect_reads(pages.iter().copied());
     }
 
+    fn begin_step(&self) -> impl Fn() -> bool + use<> {
+        let began = Instant::now();
+        move || began.elapsed() < STEP_TIME
+    }
+
     fn next_filled(&self, page: u32) -> Option<u32> {
         self.index.next(page)
     }

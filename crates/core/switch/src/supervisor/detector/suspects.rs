@@ -4,7 +4,8 @@
 //! and to close its liveness link. A link that is reset or refused counts for nothing, since a firewall does that too.
 //!
 //! A blade with the last copy of some mirrored memory is declared dead only if its death is certain, or after a long
-//! grace period. For that purpose, a copy on another blade that is also in doubt does not count. It is judged by
+//! grace period in which none of its lanes has answered. Some may only wait their turn for a slow disk or link.
+//! For that purpose, a copy on another blade that is also in doubt does not count. It is judged by
 //! the stricter of the two blades' timeouts, or a patient blade would pass for sound long after it has gone silent.
 
 use super::judge::Judge;
@@ -66,7 +67,8 @@ impl Suspects {
             } else if turned_away >= silence / 2 && suspects.doubted.insert(part) {
                 suspects.unlinked.insert(part);
             }
-            let spent_grace = quiet.max(lane_quiet).min(table.sound_for) >= row.detect.last_copy_grace + table.slack;
+            let unheard = quiet.max(lane_quiet.min(row.pages_quiet));
+            let spent_grace = unheard.min(table.sound_for) >= row.detect.last_copy_grace + table.slack;
             match certain {
                 Some(verdict) => _ = suspects.verdicts.insert(part, verdict),
                 None if row.has_crashed => uncertain.push((part, Verdict::LinkClosed, spent_grace)),
