@@ -1,5 +1,4 @@
 # id: outside-12 at 0ef09670
-# expected to fail: After a `cp -a` on XFS without the manual's `--reflink=never`, overwrites on a nearly full disk make both storage blades exit.
 """The storage blades are on XFS, and the operator copies their folders with a plain `cp -a`. That shares their blocks.
 Later the disk is nearly full. Overwrites must work (U61), or at least be refused by blades that stay up. CONTROL=1 copies with --reflink=never."""
 

@@ -2,7 +2,7 @@
 
 use crate::spares::{self, SPARES_MAX};
 use fatewire_wire::{PAGE_SIZE, Page};
-use fiemap::Fiemap;
+use fiemap::{Fiemap, FiemapExtentFlags};
 use roaring::RoaringBitmap;
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxFlags, fadvise, fallocate, fstatvfs, statx};
 use rustix::io::Errno;
@@ -81,7 +81,12 @@ pub trait Medium: Send + Sync + 'static {
     /// Allocates disk space for `blocks`. Returns whether the disk had the space.
     fn reserve(&self, blocks: Range<u32>) -> bool;
 
-    /// The blocks that have disk space, whether written or only reserved, if the file system can tell.
+    /// Whether [`Self::allocated`] has found blocks that share their disk space with another file, as after a `cp -a` on XFS.
+    fn has_shared_blocks(&self) -> bool {
+        false
+    }
+
+    /// The blocks that have disk space of their own, whether written or only reserved, if the file system can tell.
     fn allocated(&self) -> io::Result<Option<RoaringBitmap>>;
 
     /// How many more blocks the store may take, or `u64::MAX` if the file system does not say. Some room is left for other
@@ -117,6 +122,7 @@ pub struct FileMedium {
     /// Set if the page cache could not be dropped. Reads then use direct I/O.
     cache_is_suspect: AtomicBool,
     has_bad_blocks: AtomicBool,
+    has_shared_blocks: AtomicBool,
 }
 
 /// Writes that the kernel has not seen yet.
@@ -159,6 +165,7 @@ impl FileMedium {
             scan: Mutex::default(),
             cache_is_suspect: AtomicBool::new(false),
             has_bad_blocks: AtomicBool::new(false),
+            has_shared_blocks: AtomicBool::new(false),
         })
     }
 
@@ -395,8 +402,15 @@ impl Medium for FileMedium {
     fn reserve(&self, blocks: Range<u32>) -> bool {
         let (offset, length) = (bytes(blocks.start), bytes(blocks.end - blocks.start));
         // If `fallocate` is not supported, each write allocates its own space.
-        let outcome = fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length);
-        !matches!(outcome, Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG))
+        let fits = |mode| {
+            let outcome = fallocate(&self.cached, FallocateFlags::KEEP_SIZE | mode, offset, length);
+            !matches!(outcome, Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG))
+        };
+        fits(FallocateFlags::empty()) && (!self.has_shared_blocks() || fits(FallocateFlags::UNSHARE_RANGE))
+    }
+
+    fn has_shared_blocks(&self) -> bool {
+        self.has_shared_blocks.load(Relaxed)
     }
 
     fn available(&self) -> u64 {
@@ -420,6 +434,10 @@ impl Medium for FileMedium {
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => return Ok(None),
                 other => other?,
             };
+            if extent.fe_flags.contains(FiemapExtentFlags::SHARED) {
+                self.has_shared_blocks.store(true, Relaxed);
+                continue;
+            }
             // An extent may end within a block, and the next one continue it.
             let start = if extent.fe_logical == span.end { span.start } else { extent.fe_logical };
             span = start..extent.fe_logical + extent.fe_length;

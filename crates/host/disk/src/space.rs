@@ -52,7 +52,7 @@ pub struct Space {
     /// The unused slots for which the file system has allocated disk space.
     #[serde(skip)]
     reserved: RoaringBitmap,
-    /// The slots in use that have no disk space. A sparse copy of the file makes holes of pages of zeros.
+    /// The slots in use that have no disk space of their own. A copy of the file may make holes of zeros, or share its blocks.
     #[serde(skip)]
     unallocated: RoaringBitmap,
 }
@@ -110,8 +110,11 @@ impl Space {
     }
 
     /// Allocates disk space for the slots in use that have none, as far as it is available. Otherwise
-    /// overwriting them would free no room.
+    /// overwriting them would free no room. Shared ones are left, since that would copy the whole file.
     pub fn fill_holes(&mut self, medium: &impl Medium) {
+        if medium.has_shared_blocks() {
+            return;
+        }
         let holes = self.unallocated.clone();
         let mut holes = holes.iter();
         while let Some(span) = holes.next_range() {

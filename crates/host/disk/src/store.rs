@@ -405,7 +405,12 @@ impl<M: Medium> Store for DiskStore<M> {
     }
 
     fn sharing(&self) -> Vec<GroupId> {
-        self.shared.lock().map(|state| state.index.directory.families.members().collect()).unwrap_or_default()
+        let Ok(state) = self.shared.lock() else { return Vec::new() };
+        let index = &state.index;
+        if self.shared.medium.has_shared_blocks() && !index.space.is_allocated() {
+            return index.directory.positions.keys().copied().collect();
+        }
+        index.directory.families.members().collect()
     }
 
     fn groups(&self) -> Vec<GroupId> {
