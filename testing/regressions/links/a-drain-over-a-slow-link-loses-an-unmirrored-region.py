@@ -4,16 +4,14 @@ Host b's link carries 8 Mbit/s, and the switch has 32 pipelines. Nothing fails, 
 CONTROL=1 has the same link and the same drain, and only one page to copy.
 
 No task fails because of a drain (docs/operations.md), and a slow link is no silence "as long as it carries anything" (docs/failures.md).
-But every pipeline asks for a chunk of 256 KiB at once, and only a whole frame counts as a sign of life. After 5 s without one on some
-lane, the switch declares the blade dead.
+Every pipeline asks for a chunk of 256 KiB at once, so one frame takes longer than the blade may be silent.
+MODE=target drains a blade of host a onto the slow one, which has such a region too.
 """
-# expected to fail: A `drain` over a very slow link can get its memory blade declared dead, which loses the unmirrored regions there.
-# loss: A `drain` loses an unmirrored region, if its blade's link is very slow.
-# race: It depends on how TCP shares the link among the lanes.
+# variants: MODE=target
 
 import os
 
-from harness import CONTROL, MIB, PAGE, SpreadRack, inside, main, sh, until, wait
+from harness import CONTROL, MIB, MODE, PAGE, SpreadRack, inside, main, sh, until, wait
 from harness.disks import connect
 
 SHARES = {
@@ -21,22 +19,26 @@ SHARES = {
     "b": "racks.0 = { memory = 1 }",
 }
 SIZE = 64 * MIB
+SOURCE = "a-r0-mem0" if MODE == "target" else "b-r0-mem0"
 
 
 def test():
     with SpreadRack(SHARES, head="pipelines = 32") as rack:
         until("the blades", lambda: rack.attempt("what-if", "a-r0-mem0", "a-r0-mem1", "b-r0-mem0").returncode == 0, 60)
-        rack("region", "create", "data", "--size", SIZE, "--spread", "--on", "b-r0-mem0", "--fate", "unmirrored")
+        rack("region", "create", "data", "--size", SIZE, "--spread", "--on", SOURCE, "--fate", "unmirrored")
+        if MODE == "target":
+            rack("drain", "a-r0-mem1")
+            rack("region", "create", "resident", "--size", MIB, "--on", "b-r0-mem0", "--fate", "unmirrored")
         disk = connect(rack.export("data")[0])
         for offset, length in [(0, PAGE)] if CONTROL else [(it, 4 * MIB) for it in range(0, SIZE, 4 * MIB)]:
             disk.pwrite(os.urandom(length), offset)
         limit = "tbf", "rate", "8mbit", "burst", "64k", "latency", "50ms"
-        sh(*inside("b", "tc", "qdisc", "add", "dev", "wire", "root", *limit))
+        sh(*inside(SOURCE[0], "tc", "qdisc", "add", "dev", "wire", "root", *limit))
 
         def state():
-            return rack.region("data")["state"]
+            return rack.region("resident" if MODE == "target" else "data")["state"]
 
-        rack("drain", "--no-wait", "b-r0-mem0")
+        rack("drain", "--no-wait", SOURCE)
         wait(lambda: state() == "lost" or any(it["event"] == "rebuilt" for it in rack.events()), 30, 0.5)
         deaths = [it["cause"] for it in rack.events() if it["event"] == "declared"]
         return state() == "lost", f"the region is {state()}; deaths: {deaths}"

@@ -17,10 +17,22 @@ pub fn bound_back_off(socket: impl AsFd, least: Duration, most: Duration) {
 
 /// How long ago the peer's last segment arrived, with data or without.
 pub fn silence(socket: impl AsFd) -> std::io::Result<Duration> {
+    silences(socket).map(|[data, ack]| data.min(ack))
+}
+
+/// Whether data has arrived within this time, or a backlog of over `bytes` is being acknowledged. A peer that does not read
+/// soon has no room, and then counts as not acknowledging.
+pub fn is_carrying(socket: impl AsFd + Copy, within: Duration, bytes: usize) -> std::io::Result<bool> {
+    let ([data, ack], Flow { is_waiting, has_backed_off, .. }) = (silences(socket)?, flow(socket));
+    Ok(data <= within || ack <= within && is_waiting && !has_backed_off && unacknowledged(socket)? as usize > bytes)
+}
+
+/// How long ago the peer's last data arrived, and its last acknowledgement.
+fn silences(socket: impl AsFd) -> std::io::Result<[Duration; 2]> {
     const DATA: usize = offset_of!(libc::tcp_info, tcpi_last_data_recv) / size_of::<u32>();
     const ACK: usize = offset_of!(libc::tcp_info, tcpi_last_ack_recv) / size_of::<u32>();
     let info: [u32; ACK + 1] = socket_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?;
-    Ok(Duration::from_millis(info[DATA].min(info[ACK]).into()))
+    Ok([DATA, ACK].map(|word| Duration::from_millis(info[word].into())))
 }
 
 /// How many of the bytes that were sent the peer has yet to acknowledge.

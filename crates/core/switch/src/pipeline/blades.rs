@@ -53,6 +53,7 @@ struct Blade {
     /// The number of rounds for which the blade has sent nothing since a ping. Rounds are counted in place of time, so
     /// that a stall of this thread does not count against the blade.
     unanswered: Option<u32>,
+    crawled_at: Option<Time>,
     /// Whether the last ping went out on the current link. A round counts only then, since a link that cannot be made
     /// or kept shows that one end lacks descriptors or threads, and not that the blade is stuck.
     pinged: bool,
@@ -266,6 +267,11 @@ impl Blades {
                 (blade.unanswered, blade.turned_away) = (None, blade.turned_away.and(Some(0)));
                 continue;
             }
+            // On a slow link one frame of pages can take seconds, and the ping or its answer waits behind it.
+            let waiting_link = blade.link.filter(|_| blade.unanswered > Some(1) && blade.dialling.is_none());
+            if waiting_link.is_some_and(|link| io.is_carrying(link, ROUND)) {
+                (blade.unanswered, blade.crawled_at) = (None, Some(now));
+            }
             blade.count_dial();
             let waited = blade.unanswered.filter(|_| blade.turned_away.is_none());
             let rounds = waited.map_or(0, |rounds| rounds + u32::from(blade.pinged));
@@ -284,6 +290,7 @@ impl Blades {
         }
         self.keep_probes(now, io);
         report.blade_operations = self.operations.iter().map(|(part, count)| (*part, *count)).collect();
+        report.crawled = self.blades.iter().filter_map(|(id, blade)| Some((*id, blade.crawled_at?))).collect();
         report.heard = self.by_link.values().copied().filter(|(_, at)| *at != Time::default()).collect();
         !report.unanswered.is_empty() || !report.flapping.is_empty()
     }

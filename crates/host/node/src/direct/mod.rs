@@ -190,6 +190,10 @@ impl<Mail, I: Io<Mail>> Io<Mail> for Near<'_, I> {
         self.io.crosses_hosts(link)
     }
 
+    fn is_carrying(&self, link: LinkId, within: std::time::Duration) -> bool {
+        self.io.is_carrying(link, within)
+    }
+
     fn expedite(&mut self, link: LinkId, is_urgent: bool) {
         self.io.expedite(link, is_urgent);
     }

@@ -58,7 +58,12 @@ impl Reach {
     }
 
     /// Returns each blade's waits, divided by `patience`.
-    fn read_reports(&mut self, reports: &BTreeMap<PipelineId, Report>, patience: u32) -> BTreeMap<Incarnation, Waits> {
+    fn read_reports(
+        &mut self,
+        now: Time,
+        reports: &BTreeMap<PipelineId, Report>,
+        patience: u32,
+    ) -> BTreeMap<Incarnation, Waits> {
         let mut all = BTreeMap::<_, Waits>::new();
         for (pipeline, report) in reports {
             let mut add = |waits: &[(Incarnation, Duration)], field: fn(&mut Waits) -> &mut Duration| {
@@ -71,6 +76,10 @@ impl Reach {
             add(&report.unanswered, |it| &mut it.answer);
             add(&report.turned_away, |it| &mut it.link);
             add(&report.flapping, |it| &mut it.calm);
+        }
+        // While some lanes fill a slow link, TCP can starve another for many seconds.
+        for (blade, at) in reports.values().flat_map(|report| &report.crawled) {
+            all.entry(*blade).and_modify(|waits| waits.answer = waits.answer.min(now.since(*at)));
         }
         self.waited_for.retain(|(blade, _)| all.contains_key(blade));
         all
@@ -85,7 +94,7 @@ impl Reach {
         reports: &BTreeMap<PipelineId, Report>,
         (congestion, sound_for): (&mut Congestion, Duration),
     ) {
-        let waits = self.read_reports(reports, congestion.patience());
+        let waits = self.read_reports(now, reports, congestion.patience());
         let (view, clock, fresh_for) = (base.uplink.view(), base.watch.clock(), FRESH_FOR + base.timing.slack());
         let mut switches = base.watch.peers(view).filter(|(_, row, _)| row.kind == PartKind::Switch);
         let standby = switches.find(|(peer, _, quiet)| !peer.has_crashed() && *quiet < fresh_for);
