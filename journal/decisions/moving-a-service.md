@@ -5,6 +5,8 @@ Written by a model. [The manual](../../docs/moving.md) says what users get.
 **The problem.** Most of a paged service's memory is on the blades already, yet a drain threw all of it away. A prototype moved a Redis of 1.5 GiB with a gap of 0.26 to 0.36 s.
 CRIU alone took 2.0 to 4.2 s, and a restart that reloaded a snapshot 8.8 to 10.6 s. The prototype was steered by signals, kept its images in a folder, and had no controller.
 
+[A later decision](what-a-move-carries.md) has changed what is said here of connections, clocks and a second heir.
+
 ## The steps
 
 The attempt that leaves is the *source*, and the next one its *heir*.

@@ -19,7 +19,7 @@ def test():
         (folder / name).mkdir()
         (folder / name / "name").write_text(name)
     if not CONTROL:
-        before_restore(f"cd {folder}; mv app old; mv other app")
+        before_restore(f"cd {folder}; [ -e old ] || {{ mv app old; mv other app; }}")
     with Rack("--processors", 2, "--memory", 2, "--pipelines", 1) as rack:
         rack.spec(CLASS)
         program = "/usr/bin/python3", "-uc", PROGRAM

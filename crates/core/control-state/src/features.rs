@@ -121,6 +121,9 @@ pub enum Feature {
     /// The host of a volume's last mount is recorded.
     #[n(4400)]
     OwnPlaces,
+    /// An heir that cannot restore its program gives that back to the source's processor blade, with its volumes.
+    #[n(4200)]
+    ReturnedBequests,
 }
 
 impl Feature {

@@ -467,7 +467,10 @@ impl Rack {
     /// Refuses an attempt that was launched before its service was stopped or moved.
     pub(crate) fn check_placed(&self, id: ServiceId, processor: Incarnation) -> CommandResult {
         // Whoever detached it would get an error, though the drain came later.
-        self.check_processor(processor, self.view().services.get(&id).is_some_and(|row| row.attempt == 0))?;
+        let is_first = self.view().services.get(&id).is_some_and(|row| row.attempt == 0);
+        // A drain takes an heir on from there.
+        let is_heir = self.has(Feature::ReturnedBequests) && self.state.services.bequests.contains_key(&id);
+        self.check_processor(processor, is_first || is_heir)?;
         match self.view().services.get(&id) {
             Some(row) if row.processor == processor => self
                 .why_userless(&row.tenant)

@@ -50,6 +50,7 @@ impl<H: Host> Processor<H> {
             (FromTask::Signalled, Some(id)) => self.on_signalled(now, id),
             (FromTask::CacheWritten(cut), Some(id)) => _ = self.link.written_caches.insert(id, cut),
             (FromTask::Moved(serial, answer), Some(id)) => self.services.on_moved(id, serial, answer),
+            (FromTask::Returned(bequest, why), Some(id)) => self.services.on_returned(id, bequest, &why),
             (FromTask::Crash(cause), Some(id)) => self.crash(now, id, cause),
             _ => {}
         }

@@ -94,6 +94,7 @@ impl MovableArgs {
             notes: self.notes.clone(),
             parcels: lockers.claim(),
             mounts: <_>::default(),
+            is_restored: <_>::default(),
             lockers,
             volumes: program.volumes.iter().map(|it| it.path.clone().into()).collect(),
         })

@@ -81,7 +81,7 @@ fn is_in_transit(session: &mut Session, rack: RackId, service: &ServiceStatus) -
     let Some(processor) = &service.processor else { return false };
     service.is_leaving
         || service.is_carried
-        || (service.is_moved && pause_of(session, rack, service, processor).is_err())
+        || ((service.is_moved || service.why_stayed.is_some()) && pause_of(session, rack, service, processor).is_err())
 }
 
 /// Lets the moves of the services that `is_meant` end before those are stopped. Returns whether any is movable.
@@ -154,6 +154,9 @@ pub fn carry(
             ),
             (_, None) => return Ok(Some(format!("{name} waits for a processor blade"))),
             (_, Some(processor)) => match pause_of(session, rack, &now, processor) {
+                Ok(Some(_)) if let Some(why) = &now.why_stayed => {
+                    Some(Err(anyhow!("{name} of {tenant} runs on at {processor}, because {why}")))
+                }
                 Ok(Some(pause)) => Some(Ok(Moved { processor: processor.clone(), pause })),
                 Ok(None) => bail!("{name} of {tenant} has started again with empty memory; `fatewire events` says why"),
                 Err(_) => return Ok(Some(format!("{name} has yet to run on {processor}"))),

@@ -16,7 +16,7 @@ mod watches;
 pub use self::criu::{CRIU_VARIABLE, Criu, Images, Run};
 pub use self::descriptors::{Descriptors, Table};
 pub use self::inspect::Place;
-pub use self::nest::{Nest, PARKING_PLACE, free_pid, own_mounts};
+pub use self::nest::{Nest, PARKING_PLACE, free_pid, kill_parked, own_mounts};
 pub use self::watches::Watch;
 
 /// Raise it with each change to what a source stores for its heir, or to what either assumes of the other. A service keeps the

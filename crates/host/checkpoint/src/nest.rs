@@ -98,9 +98,7 @@ fn be_init(pager: Pid, parent: OwnedFd) -> io::Result<Nest> {
         let _ = process::pidfd_send_signal(&handle, Signal::KILL);
         // No tracer's end kills these. CRIU may still be making some, or may wait for ever for one that has been killed.
         loop {
-            proc::processes()
-                .filter(|it| is_parked(*it) || is_criu(*it))
-                .for_each(|it| _ = it.signal_process(Signal::KILL.as_raw()));
+            kill_parked();
             std::thread::sleep(SWEEP_PERIOD);
         }
     })?;
@@ -112,6 +110,13 @@ fn be_init(pager: Pid, parent: OwnedFd) -> io::Result<Nest> {
             Err(_) => exit_with(status),
         }
     }
+}
+
+/// Kills the nest's parked processes, and any CRIU that may be making more.
+pub fn kill_parked() {
+    proc::processes()
+        .filter(|it| is_parked(*it) || is_criu(*it))
+        .for_each(|it| _ = it.signal_process(Signal::KILL.as_raw()));
 }
 
 fn is_criu(process: Tid) -> bool {

@@ -64,6 +64,8 @@ pub enum FromTask {
     Moved(crate::checks::Serial, Result<crate::moving::Bequest, String>),
     /// A pager asks, once, for a channel to a new [warden](crate::limits).
     Warden,
+    /// An heir's pager is about to close, for [`TaskEnd::Returned`](crate::command::TaskEnd::Returned).
+    Returned(crate::moving::Bequest, String),
 }
 
 /// The longest that a turn of [`FromTask::Waking`] keeps the next task waiting.

@@ -1,6 +1,8 @@
 //! What the source of a [move](fatewire_wire::moving) stores for its heir, and how the heir turns that into parked processes.
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -38,6 +40,19 @@ pub struct Movable {
     pub mounts: std::sync::OnceLock<std::collections::BTreeSet<String>>,
     /// The folders of the service's own volumes.
     pub volumes: Vec<PathBuf>,
+    /// Whether this heir has got so far that its pager may change the region.
+    pub is_restored: AtomicBool,
+}
+
+impl Movable {
+    /// The bequest of an heir that has failed, if another could still use it. This one's parked processes are then killed.
+    pub fn unspent(&self, task: &Task) -> Option<Bequest> {
+        task.admission()
+            .bequest
+            .clone()
+            .filter(|_| !self.is_restored.load(SeqCst))
+            .inspect(|_| fatewire_checkpoint::kill_parked())
+    }
 }
 
 /// All of a program's state but the contents of its remote pages. See [`STATE_VERSION`](fatewire_checkpoint::STATE_VERSION).
@@ -74,7 +89,8 @@ pub fn restore(
     bequest: &Bequest,
     movable: Option<&Movable>,
 ) -> anyhow::Result<(Beginning<'static>, Instant)> {
-    let Movable { criu, notes, volumes, parcels, .. } = movable.context("it does not run as root on this host")?;
+    let Movable { criu, notes, volumes, is_restored, parcels, .. } =
+        movable.context("it does not run as root on this host")?;
     let mut events: Events = task.events()?;
     let mut wait = || match events.next(Some(POLL)) {
         Some(Event::Held(number)) => task.frozen(number),
@@ -101,7 +117,8 @@ pub fn restore(
     anyhow::ensure!(are_same, "one of its folders has been replaced");
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
-    let belongings = Belongings { table, sockets: parcels.empty(), skew };
+    let belongings = Belongings { files: beside(|| table.rebuild(parcels.empty(), skew), &mut wait)??, skew };
+    is_restored.store(true, SeqCst);
     let paused = Instant::now().checked_sub(clocks.pause(skew)).unwrap_or_else(Instant::now);
     Ok((Beginning::Restored(Tid(first), processes, region, belongings), paused))
 }

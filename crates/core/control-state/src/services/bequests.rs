@@ -1,7 +1,8 @@
 //! Passes a service's private region from one attempt to the next, when it [moves with its memory](fatewire_wire::moving).
 //!
 //! The commit that ends the source also ends its mapping, and keeps the region here. The commit that admits the heir takes the
-//! region out again. So a program's state is given to at most one task, and only once its last one is fenced.
+//! region out again. So a program's state is given to one task at a time, and only once its last one is fenced. It goes to a
+//! second heir only if the first has ended with the word that it never ran.
 
 use super::{Service, Services};
 use crate::state::TaskInfo;
@@ -9,7 +10,7 @@ use crate::{CommandResult, Feature, Rack, check_name, invalid};
 use fatewire_wire::command::{NewTask, TaskKind};
 use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
 use fatewire_wire::service::{AttemptNews, Ending, User};
-use fatewire_wire::view::RegionState;
+use fatewire_wire::view::{PartState, RegionState};
 use fatewire_wire::{Incarnation, PartId, RegionId, ServiceId, TaskId};
 
 /// The first process id of a movable service's first attempt. The one before is its namespace's init.
@@ -65,12 +66,39 @@ impl Rack {
         let is_source = |(id, _): &(&ServiceId, &Service)| self.view().services.get(id).is_some_and(|row| row.is_warm);
         let mut services = self.state.services.all.iter().filter(|(_, it)| it.task == Some(task));
         let Some((&id, &Service { attempt, .. })) = services.find(is_source) else { return };
+        self.keep_region(id, task, bequest);
+        self.end_attempt(id, attempt, Ending::Failed);
+    }
+
+    /// Like [`Rack::bequeath`], for an heir that could not restore its program. That goes back to the source's blade, but only once.
+    pub(crate) fn take_back(&mut self, task: TaskId, bequest: &Bequest, why: &str) {
+        let Some((&id, service)) = self.state.services.all.iter().find(|(_, it)| it.task == Some(task)) else { return };
+        let (Service { attempt, last, tenant, name, .. }, may_return) =
+            (service.clone(), service.is_moved && !service.is_leaving);
+        let blade = self.state.part_name(self.view().tasks[&task].processor);
+        let why = format!("it could not go on at {blade}: {why}");
+        if !may_return {
+            self.log_service(&tenant, &name, &format!("has lost its memory in a move: {why}"));
+            return self.end_attempt(id, attempt, Ending::Failed);
+        }
+        self.log_service(&tenant, &name, &format!("goes back, because {why}"));
+        self.keep_region(id, task, bequest);
+        self.end_attempt(id, attempt, Ending::Failed);
+        let Some(service) = self.state.services.all.get(&id) else { return };
+        let is_live = |part: &PartId| self.view().parts.get(part).is_some_and(|it| it.state == PartState::Live);
+        if let Some(home) = last.filter(|it| is_live(it) && self.is_root_on(service, *it) && !self.view().era.is_held())
+        {
+            self.assign(id, home);
+        }
+        self.state.services.all.entry(id).and_modify(|it| it.why_stayed = Some(why));
+    }
+
+    fn keep_region(&mut self, id: ServiceId, task: TaskId, bequest: &Bequest) {
         let private = &mut self.state.tasks.get_mut(&task).expect("it is running").private;
         if let Some(mapping) = private.take_if(|_| bequest.pages.len() <= INDEX_PAGES_MAX) {
             let region = self.view().mappings[&mapping].region;
             self.state.services.bequests.insert(id, (region, bequest.clone()));
         }
-        self.end_attempt(id, attempt, Ending::Failed);
     }
 
     /// The region that waits for a service's next task, if that is to be a `task` with a pager.
@@ -122,10 +150,12 @@ impl Rack {
 
     /// Records that `user` has a volume of its own on `mount`. An heir's must be one that its source had.
     pub(crate) fn claim_kept_volume(&mut self, user: TaskId, mount: TaskId) -> CommandResult {
+        // They stay kept, since the heir may give its program back.
+        let stay_kept = self.has(Feature::ReturnedBequests);
         let (volume, services) = (self.volume_of(mount), &mut self.state.services);
         let is_users = |id: &ServiceId| services.all.get(id).is_some_and(|it| it.task == Some(user));
         let Some((_, kept)) = services.kept_volumes.iter_mut().find(|(id, _)| is_users(id)) else { return Ok(()) };
-        match volume.is_some_and(|it| kept.remove(&it)) {
+        match volume.is_some_and(|it| if stay_kept { kept.contains(&it) } else { kept.remove(&it) }) {
             true => Ok(()),
             false => invalid("its volume has been replaced during its move"),
         }
@@ -152,6 +182,10 @@ impl Rack {
         const WHY: &str = "the controller has had a cold start";
         for id in Vec::from_iter(self.state.services.bequests.keys().copied()) {
             self.drop_bequest(id, WHY);
+        }
+        if self.has(Feature::ReturnedBequests) {
+            // Nor may an heir give its program back.
+            self.state.services.all.values_mut().filter(|it| it.is_movable).for_each(|it| it.is_moved = false);
         }
         let moving = self.view().services.iter().filter(|(_, row)| row.is_warm);
         for (id, attempt, stays) in Vec::from_iter(moving.map(|(id, row)| (*id, row.attempt, row.stays))) {

@@ -91,6 +91,24 @@ fn one_commit_ends_the_source_and_only_one_heir_gets_its_region() {
 }
 
 #[test]
+fn an_heir_gives_its_region_back_to_a_drained_blade_but_only_once() {
+    let give_back = |rig: &mut Rig, heir: Admission| {
+        rig.ok(Command::EndTasks { tasks: vec![(heir.task, TaskEnd::Returned(bequest(), "no".into()))] });
+    };
+    let mut it = Move::ordered();
+    let home = it.rig.rack.view().services[&it.service].processor;
+    it.rig.ok(Command::Drain(it.rig.rack.view().parts[&home.part].name.clone()));
+    it.end_source();
+    let heir = admit(&mut it.rig, it.service);
+    give_back(&mut it.rig, heir);
+    assert_eq!(it.rig.rack.view().services[&it.service].processor, home);
+    let heir = admit(&mut it.rig, it.service);
+    assert_eq!((&heir.bequest, heir.private.as_ref().unwrap().region), (&Some(bequest()), it.region()));
+    give_back(&mut it.rig, heir);
+    assert!(!it.has_region());
+}
+
+#[test]
 fn a_region_that_waits_outlives_the_heirs_blade() {
     let mut it = Move::ordered();
     it.end_source();

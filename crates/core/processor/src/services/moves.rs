@@ -25,7 +25,7 @@ pub(super) struct Departure {
     serial: Serial,
     /// The `stays` of the row that has asked for it.
     stays: u32,
-    answer: Option<Result<Bequest, String>>,
+    answer: Option<Result<TaskEnd, String>>,
 }
 
 impl Attempt {
@@ -67,14 +67,24 @@ impl Services {
         if let Some(departure) = attempt.departure.as_mut().filter(|it| it.serial == serial && it.answer.is_none()) {
             // Its program is gone even if the move has been called off.
             attempt.is_moving |= answer.is_ok();
-            departure.answer = Some(answer.map_err(|why| why.chars().take(REASON_CHARACTERS_MAX).collect()));
+            departure.answer =
+                Some(answer.map(TaskEnd::Bequeathed).map_err(|why| why.chars().take(REASON_CHARACTERS_MAX).collect()));
+        }
+    }
+
+    pub fn on_returned(&mut self, task: TaskId, bequest: Bequest, why: &str) {
+        if let Some(attempt) = self.attempts.values_mut().find(|it| it.task == Some(task) && it.row.first_pid.is_some())
+        {
+            let end = TaskEnd::Returned(bequest, why.chars().take(REASON_CHARACTERS_MAX).collect());
+            attempt.is_moving = true;
+            attempt.departure = Some(Departure { serial: 0, stays: attempt.row.stays, answer: Some(Ok(end)) });
         }
     }
 
     /// The end of a task that has left a bequest, unless that was for a move which has since been called off.
     pub fn bequest_of(&self, task: TaskId) -> Option<TaskEnd> {
         let attempt = self.attempts.values().find(|it| it.task == Some(task))?;
-        attempt.departure.clone().filter(|it| it.stays == attempt.row.stays)?.answer?.ok().map(TaskEnd::Bequeathed)
+        attempt.departure.clone().filter(|it| it.stays == attempt.row.stays)?.answer?.ok()
     }
 }
 

@@ -22,13 +22,8 @@ const ADDRESSES_END: u64 = (1 << 47) - PAGE;
 
 impl Tracer {
     /// Begins an arrival, which [`Tracer::follow_arrival`] ends. After an error the program must be killed.
-    pub fn arrive(
-        &mut self,
-        processes: Vec<SavedProcess>,
-        Belongings { table, sockets, skew }: Belongings,
-    ) -> io::Result<()> {
+    pub fn arrive(&mut self, processes: Vec<SavedProcess>, Belongings { files, skew }: Belongings) -> io::Result<()> {
         processes.iter().try_for_each(|it| take_back(&it.threads))?;
-        let files = table.rebuild(sockets, skew).map_err(|why| io::Error::other(format!("{why:#}")))?;
         processes.iter().try_for_each(|it| descriptors::put_in(&Caller::new(Tid(it.id))?, &files))?;
         descriptors::watch_again(&files)?;
         drop(files);

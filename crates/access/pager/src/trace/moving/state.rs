@@ -64,9 +64,7 @@ pub(super) struct SavedThread {
 
 /// What an heir gives the restored processes besides.
 pub struct Belongings {
-    pub table: fatewire_checkpoint::Table,
-    /// The sockets that have lived on, by inode.
-    pub sockets: std::collections::BTreeMap<u64, std::os::fd::OwnedFd>,
+    pub files: fatewire_checkpoint::Descriptors,
     /// How far the source's clocks are ahead of this host's.
     pub skew: fatewire_checkpoint::clocks::Pair,
 }
