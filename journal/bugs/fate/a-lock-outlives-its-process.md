@@ -1,12 +1,16 @@
 # A lock outlives its process (use-10)
 
-Found by a model tester. It is open.
+Found by a model tester.
 
-**How it shows.** Under plain `run`, a child's `flock` on a file that it had mapped is still held after `wait` has returned, in 1 to 3% of exits and for up to 11 ms.
+**How it shows.** Under plain `run`, a child's `flock` on a file that it had mapped was still held after `wait` had returned, in 1 to 3% of exits and for up to 11 ms.
 
-**Cause.** By reading at 0ef09670: Not proven. `access/pager/src/trace/helpers/dismissal.rs:28` waits for the evictor, but not for the pager's own calls on that address space. It showed only with eviction: never in 1,366 exits under a cap that fits, or in 659 native ones.
+**Cause.** An exit waited for the evictor, but not for the pager's own calls on that address space, each of which holds its mappings. It showed only with eviction: never in 1,366 exits under a cap that fits, or in 659 native ones.
 
-**Fix.** None was attempted. The pager's threads would have to count their calls on a space, which are fills and reads of `pagemap`, `mem` and `smaps`, and the exit would refuse new ones and wait for the rest.
+**Fix.** `Reach` counts those calls: fills, and reads of `pagemap`, `mem` and `smaps`. When the last thread leaves, no more may begin, and it waits for the rest. If an untraced process is killed, its parent's `wait` is held instead.
+A refused fill counts as one to try later, so that a thread which is about to be killed finds nothing changed. The calls on paged shared memory are not counted.
+
+**Cost.** Two atomic operations for each such call.
+
 A JVM's warning about its `hsperfdata` file [is not this bug](../../checks/a-jvms-warning-is-its-own-race.md).
 
-**Test.** `testing/regressions/containers/a-lock-outlives-its-process.py`, which is expected to fail.
+**Test.** `testing/regressions/containers/a-lock-outlives-its-process.py`, both ways, and a unit test of the count.

@@ -1,8 +1,6 @@
 # id: use-10 at 0ef09670
-# expected to fail: Under plain `run`, a child's `flock` on a file that it had mapped is still held after `wait` has returned, in 1 to 3% of exits and for up to 11 ms.
-# race: the pager must be in a call on that memory just as the child exits
 # variants: MODE=traced
-"""Once `wait` has returned, the child's lock on a file that it had mapped must be free. This is a race, in one or two rounds of 100.
+"""Once `wait` has returned, the child's lock on a file that it had mapped must be free, even if the pager was in a call on its memory.
 
 The child exits while its pages are being evicted. CONTROL=1 gives it a cap that it fits."""
 

@@ -1,13 +1,6 @@
-"""Under `ulimit -s unlimited`, a program's heap stops growing 1 MiB after the program becomes paged: `brk` fails with
-ENOMEM, where natively it succeeds. CONTROL=1 leaves the stack's limit at 8 MiB.
-
-Promise 8: a program gets its native answers. docs/compatibility.md lists no such failure.
-
-Cause (proven by the process's maps): crates/host/sys/src/proc.rs:312 puts the stub's area 1 MiB above the last mapping
-under `[stack]`. With no limit on the stack, the kernel hands out addresses below the executable, so that mapping is the heap."""
+"""Under `ulimit -s unlimited`, the pager's mappings must not be in the way of a heap that `brk` grows. CONTROL=1 leaves the stack's
+limit at 8 MiB."""
 # id: paged-1 at 27a980e6
-# expected to fail: `brk` fails with `ENOMEM` once the heap has grown 1 MiB after paging began: 5 or 6 MiB of 200. glibc's `malloc`, tcsh and ksh went on.
-# loss: wrong answer
 
 import resource
 

@@ -9,6 +9,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 enum { PAGE = 4096, BYTES = 4 << 20 };
@@ -40,7 +41,10 @@ static int title(int is_control) {
     struct prctl_mm_map map = {.start_code = 1 << 24, .end_code = 2 << 24, .start_data = 3 << 24, .end_data = 4 << 24,
                                .start_brk = heap, .brk = heap, .start_stack = (unsigned long)shown, .arg_start = start,
                                .arg_end = end, .env_start = end, .env_end = end, .exe_fd = -1};
+    char *mode = getenv("MODE");
+    if (mode && !strcmp(mode, "late")) push_out(text);
     if (prctl(PR_SET_MM, PR_SET_MM_MAP, &map, sizeof map, 0)) return puts("set-up failed");
+    if (fork()) wait(NULL);
     if (!is_control) push_out(text);
     long count = read(open("/proc/self/cmdline", O_RDONLY), shown, sizeof shown - 1);
     return printf("%ld bytes: %s\n", count, shown);

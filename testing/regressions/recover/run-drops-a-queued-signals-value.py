@@ -1,15 +1,6 @@
-"""`run` forwards a `sigqueue` as a plain `kill`, so the program reads the value 0 where 42 was sent.
-
-Promises: docs/run.md ("Signals sent to `run` go on to the first process"), and that an unmodified program gives its native answers.
-Neither that page nor docs/compatibility.md says that the value is lost.
-
-Cause (read): `forward` (access/pager/src/process_tree/signals.rs:18 and 65) keeps only the number and the sender, and sends a plain signal.
-
-CONTROL=1 runs the program natively.
-"""
+"""`run` must forward a `sigqueue` with its value. CONTROL=1 runs the program natively."""
 # id: recover-5 at 27a980e6
-# expected to fail: A `sigqueue` value arrives as 0 (K16).
-# loss: wrong answer
+# variants: FATEWIRE_GATE=off
 
 import ctypes
 import signal

@@ -1,19 +1,11 @@
-"""Threads of a large process fork at the same time. The task goes on, as the program does natively.
+"""Threads of a large process fork at the same time. The task must go on, though the last waits for longer than the gate holds a call.
 
 The program has written one page in each 2 MiB of 128 GiB, so a fork takes about half a second, as it does with 50 GiB of
 dense memory. 64 threads each call `_Fork` once, and each child runs /bin/true. No part fails, and nothing holds the pager.
-CONTROL=1 calls `fork`, which glibc makes take turns. The test needs the gate.
-
-Promise: a program gets its native answers, and is ended only by its fate or its quota (docs/compatibility.md, docs/run.md).
-The known issues admit this end only if a debugger holds `run` for 10 s.
-
-Cause (the task's last words name it; the rest is read): the pager lets one fork or `mremap` of an address space run at a time, and the
-others wait at their entries. `Porter::end_round` (crates/host/gate/src/porter.rs:242) lets any call run that has waited for a fixed 10 s,
-although the pager is answering, and `require_sole_reshaper` (crates/access/pager/src/trace/gate/overdue.rs:62) then ends the task. The wait
-is the number of threads times a fork's length, which grows with the process.
+REALLOC=1 adds a thread that moves memory. CONTROL=1 calls `fork`, which glibc makes take turns. The test needs the gate.
 """
 # id: size-4 at 27a980e6
-# expected to fail: A task is ended with "its pager did not answer for 10s", though nothing failed.
+# variants: REALLOC=1
 
 import os
 

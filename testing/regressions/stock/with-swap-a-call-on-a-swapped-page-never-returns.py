@@ -1,16 +1,8 @@
 # variants: MODE=page_map MODE=ring
-"""A program idles, and the kernel swaps its local pages out. Then it reads a byte of one through `/proc/self/mem`, and that call never
-returns. Nor does a read of `pagemap` into such a page (MODE=page_map), or `io_uring_setup` with its parameters in one (MODE=ring).
-CONTROL=1 leaves swap off.
-
-Promise (docs/compatibility.md, docs/promises.md): a program gets its native answers, and nothing waits without saying why.
-
-Cause (read): `Kept::bring_in` in crates/access/paging/src/memory/local.rs:39 waits until a local page is present, and asks the fault
-server for it. That finds it local, so its fill fails (fault/server.rs:396), and nobody touches the page to swap it in.
-"""
+"""A program idles, and the kernel swaps its local pages out. A read of one through `/proc/self/mem` must then return. So must a read of
+`pagemap` into such a page (MODE=page_map), and `io_uring_setup` with its parameters in one (MODE=ring). CONTROL=1 leaves swap off."""
 # id: stock-3 at 27a980e6
 # guest only: it needs swap, or the controllers of cgroup v2
-# expected to fail: A read of `/proc/self/mem`, a read of `pagemap`, or `io_uring_setup` does not return, and nothing says why.
 
 from harness import MODE, PagingRack, main, need
 from swapping import play, prepare_guest

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
 use crate::raw::check;
@@ -21,6 +22,7 @@ const IS_PRESENT: u64 = 1 << 3;
 const IS_SWAPPED: u64 = 1 << 4;
 const IS_ZERO_PAGE: u64 = 1 << 5;
 const IS_SOFT_DIRTY: u64 = 1 << 7;
+const IS_GUARD: u64 = 1 << 8;
 
 /// Whether this kernel tracks soft-dirty pages. A page of a stack that is in use is then one.
 static TRACKS_SOFT_DIRTY: LazyLock<bool> = LazyLock::new(|| {
@@ -29,6 +31,27 @@ static TRACKS_SOFT_DIRTY: LazyLock<bool> = LazyLock::new(|| {
     let found = File::open("/proc/self/pagemap").and_then(|own| find(&own, page..page + 4096, [0, IS_SOFT_DIRTY, 0]));
     found.is_ok_and(|found| !found.is_empty())
 });
+
+/// Whether this kernel has guard pages. It checks the advice even for no bytes.
+static HAS_GUARDS: LazyLock<bool> = LazyLock::new(|| {
+    const MADV_GUARD_REMOVE: i32 = 103;
+    // SAFETY: the range is empty.
+    unsafe { libc::madvise(std::ptr::null_mut(), 0, MADV_GUARD_REMOVE) == 0 }
+});
+
+/// Whether this entry's page is in memory or in swap, so that an access waits for neither a userfaultfd nor a file system. A guard
+/// page counts too, since an access to it fails at once. The marker of an eviction shows as swapped, but is write-protected.
+pub fn is_local(entry: u64) -> bool {
+    let [is_present, is_swapped, is_protected] = [63, 62, 57].map(|bit| entry >> bit & 1 == 1);
+    is_present || (is_swapped && !is_protected)
+}
+
+/// Whether the page at `address` [is local](is_local). It returns false for a non-dumpable process.
+pub fn has_local(id: Tid, address: u64) -> bool {
+    let mut entry = [0; 8];
+    open(id).and_then(|map| map.read_exact_at(&mut entry, address / 4096 * ENTRY_BYTES)).is_ok()
+        && is_local(u64::from_ne_bytes(entry))
+}
 
 /// Opens the page map of a thread's address space.
 pub fn open(id: Tid) -> io::Result<File> {
@@ -45,9 +68,12 @@ pub fn populated(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range
     find(page_map, addresses, [0, 0, IS_PRESENT | IS_SWAPPED])
 }
 
-/// The parts of `addresses` that are present.
-pub fn present(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    find(page_map, addresses, [0, IS_PRESENT, 0])
+/// The guard pages among `addresses`. The first kernels that had those cannot tell them from pages in swap, and list both.
+pub fn guards(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    if !*HAS_GUARDS {
+        return Ok(Vec::new());
+    }
+    find(page_map, addresses.clone(), [0, IS_GUARD, 0]).or_else(|_| swapped(page_map, addresses))
 }
 
 /// The parts of a private mapping that have been written, and so no longer follow its file.
@@ -109,6 +135,13 @@ fn find(page_map: &File, mut addresses: Range<u64>, [none, all, any]: [u64; 3]) 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_page_in_swap_is_local_and_an_evictions_marker_is_not() {
+        let [present, swapped, protected, soft_dirty] = [63, 62, 57, 55].map(|bit| 1_u64 << bit);
+        assert_eq!([present, present | protected, swapped, swapped | soft_dirty | 0x1234].map(is_local), [true; 4]);
+        assert_eq!([0, soft_dirty, swapped | protected].map(is_local), [false; 3]);
+    }
 
     #[test]
     fn only_a_scan_that_counts_swap_as_present_does_without_presence() {

@@ -8,7 +8,6 @@ use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -319,6 +318,10 @@ pub fn layout(id: Tid) -> io::Result<Layout> {
             match name {
                 "[vdso]" => layout.vdso = range.start,
                 "[heap]" => layout.heap_end = Some(range.end),
+                // Without a limit on the stack, the heap or the mappings grow into this gap from below.
+                "[stack]" if range.start - covered > 1 << 42 => {
+                    layout.aside = (range.start - (range.start - covered) / 4) & !4095
+                }
                 "[stack]" if range.start - covered > 1 << 30 => layout.aside = covered + (1 << 20),
                 _ => {}
             }
@@ -346,13 +349,6 @@ pub fn private_pages(id: Tid) -> Option<(i64, u64)> {
 /// The pages of the process's writable private mappings and of its stack.
 pub fn data_pages(id: Tid) -> Option<i64> {
     read(id, "statm").ok()?.split(' ').nth(5)?.parse().ok()
-}
-
-/// Whether the page at `address` is resident. It returns false for a non-dumpable process.
-pub fn is_present(id: Tid, address: u64) -> bool {
-    let mut word = [0; 8];
-    let map = fs::File::open(format!("/proc/{}/pagemap", id.0));
-    map.and_then(|map| map.read_exact_at(&mut word, address / 4096 * 8)).is_ok() && u64::from_ne_bytes(word) >> 63 == 1
 }
 
 /// The addresses of each mapping, with its flags as `smaps` gives them.

@@ -87,6 +87,14 @@ impl Tid {
         check(unsafe { libc::kill(self.0, signal) }).map(drop)
     }
 
+    /// Like [`Tid::signal_process`], but as `sigqueue` does if there is a `value`.
+    pub fn signal_process_with(self, signal: i32, value: Option<usize>) -> io::Result<()> {
+        let Some(value) = value else { return self.signal_process(signal) };
+        let value = libc::sigval { sival_ptr: std::ptr::without_provenance_mut(value) };
+        // SAFETY: the value is only copied.
+        check(unsafe { libc::sigqueue(self.0, signal, value) }).map(drop)
+    }
+
     /// Sends a signal to the process group that this thread's process leads.
     pub fn signal_group(self, signal: i32) -> io::Result<()> {
         // SAFETY: the call takes no pointers.

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::inhibit::UNPINNED;
+use fatewire_sys::page_map;
 use fatewire_sys::proc::{self, descriptor_field};
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
@@ -17,7 +18,7 @@ pub fn may_inspect(id: Tid) -> bool {
 
 /// Reads a word from a process that is not paged, unless the read could block on a file system.
 pub fn read_if_present(id: Tid, address: u64) -> Option<u64> {
-    span(address, 8).all(|page| proc::is_present(id, page * PAGE)).then(|| id.read_word(address).ok())?
+    span(address, 8).all(|page| page_map::has_local(id, page * PAGE)).then(|| id.read_word(address).ok())?
 }
 
 /// The id in the path of a descriptor's file, if that is a `/proc/PID/mem`.

@@ -16,7 +16,7 @@ fn merges(signal: i32) -> bool {
 
 /// Forwards a signal to the program, unless the program got its own copy as a member of the same process group.
 pub fn forward(received: Received, first: &mut First, tracer: &mut Tracer, stops: &mut Stops) {
-    let Received { signal, sender, is_wake_up } = received;
+    let Received { signal, sender, is_wake_up, value } = received;
     if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
         return;
     }
@@ -58,11 +58,11 @@ pub fn forward(received: Received, first: &mut First, tracer: &mut Tracer, stops
     stops.catch_up_with_first(tracer, first);
     if first.has_ended() {
         tracer.meet_newcomers();
-        tracer.signal_those(signal, lacks_it);
+        tracer.signal_those(signal, value, lacks_it);
     } else if first.has_had_copy(signal, sender) && !undoes_stop {
         first.forwarded.delivered(signal, false);
     } else if lacks_it(first.id()) && !would_merge {
-        let _ = first.id().signal_process(signal);
+        let _ = first.id().signal_process_with(signal, value);
         // The gate remembers only the last signal.
         stops.catch_up_with_first(tracer, first);
     }

@@ -88,9 +88,11 @@ impl Tracer {
     pub(in crate::trace) fn adopt_forked_space(&mut self, id: Tid) -> Option<u32> {
         let parent = self.census.image(id)?;
         let (heap_end, hides_from_forks) = (parent.heap_end, parent.hides_from_forks);
-        let (parent, space) = (Arc::clone(&parent.space), parent.space.take_child()?);
-        let place = space.place;
-        self.census.add_image(space, heap_end).hides_from_forks = hides_from_forks;
+        let space = parent.space.take_child()?;
+        let title = parent.title.iter().map(|kept| kept.copy_to(&space)).collect();
+        let (parent, place) = (Arc::clone(&parent.space), space.place);
+        let image = self.census.add_image(space, heap_end);
+        (image.hides_from_forks, image.title) = (hides_from_forks, title);
         self.scans.inherit_writers(&self.census, &parent, place);
         Some(place)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fatewire_paging::{Backing, Pager, Space};
+use fatewire_paging::{Backing, Kept, Pager, Space};
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
@@ -42,6 +42,8 @@ pub struct Image {
     /// Whether `mlockall` may make the kernel fill a mapping before it is registered.
     pub locks_new_mappings: bool,
     pub kept_aliases: Vec<KeptAlias>,
+    /// See [`Image::keep_title`].
+    pub title: Vec<Kept>,
 }
 
 impl Image {
@@ -113,6 +115,7 @@ impl Census {
             hides_from_forks,
             locks_new_mappings,
             kept_aliases: Vec::new(),
+            title: Vec::new(),
         };
         self.images.entry(image.space.place).insert_entry(image).into_mut()
     }

@@ -43,19 +43,19 @@ impl Tracer {
     pub fn signal_all_from(&mut self, first: Option<Tid>, signal: i32) {
         self.hold_newcomers(Some(signal));
         let is_first = |id: Tid| first.is_some_and(|first| id.belongs_to(first));
-        self.signal_those(signal, is_first);
-        self.signal_those(signal, |id| !is_first(id));
+        self.signal_those(signal, None, is_first);
+        self.signal_those(signal, None, |id| !is_first(id));
     }
 
     /// Call [`Tracer::meet_newcomers`] first.
-    pub fn signal_those(&mut self, signal: i32, is_wanted: impl Fn(Tid) -> bool) {
+    pub fn signal_those(&mut self, signal: i32, value: Option<usize>, is_wanted: impl Fn(Tid) -> bool) {
         self.control.dying |= signal == libc::SIGKILL;
         for (id, thread) in &mut self.census.threads {
             // An unclaimed process gets the signal through its parent's record.
             let is_known = signal == libc::SIGKILL || !matches!(thread.phase, Phase::Unclaimed(_));
             if is_known && !matches!(thread.phase, Phase::Evictor(_)) && is_wanted(*id) {
                 if thread.leads_process {
-                    let _ = thread.process.signal_process(signal);
+                    let _ = thread.process.signal_process_with(signal, value);
                 }
                 if signal != libc::SIGKILL && !thread.signalled.contains(&signal) {
                     thread.signalled.push(signal);

@@ -104,9 +104,8 @@ impl Space {
     pub fn inherit(&self, inherited: InheritedTable) -> io::Result<()> {
         let _events = self.exclusive();
         let (mut table, map) = (self.table(), self.page_map.get().ok_or(io::ErrorKind::PermissionDenied)?);
-        // Nothing has a marker yet, so these are guard pages.
         for mapping in table.mapped.clone() {
-            page_map::swapped(map, addresses(mapping))?.into_iter().for_each(|guards| table.guard(pages(guards)));
+            page_map::guards(map, addresses(mapping))?.into_iter().for_each(|guards| table.guard(pages(guards)));
         }
         let refuse = |page| io::Error::other(format!("its remote page {page:#x} is present, or is not paged"));
         inherited.enter(&mut table).map_err(refuse)

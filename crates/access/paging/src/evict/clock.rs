@@ -93,7 +93,7 @@ impl Observation {
 
     /// Whether the kernel has nothing for the page: it is neither present, nor swapped out, nor a guard.
     pub fn is_empty(self) -> bool {
-        !self.is_present() && !self.is_guard()
+        !fatewire_sys::page_map::is_local(self.0)
     }
 
     /// Whether the page is anonymous, as a written page of a private file mapping is.
@@ -102,11 +102,9 @@ impl Observation {
         !is_file && !self.is_empty()
     }
 
-    /// Whether the page is a guard page or is swapped out. Older kernels report both with the same bit. The marker that an
-    /// eviction leaves has that bit too, but is write-protected.
-    pub fn is_guard(self) -> bool {
-        let (is_swapped, is_protected) = (self.0 >> 62 & 1 == 1, self.0 >> 57 & 1 == 1);
-        is_swapped && !is_protected
+    /// Whether the page is in swap, or is a guard page.
+    pub fn is_swapped(self) -> bool {
+        !self.is_present() && !self.is_empty()
     }
 
     /// Whether another process maps the page too, as it does after a fork.

@@ -21,7 +21,8 @@ impl Space {
 
     /// Takes the channel that an evictor's launcher has made.
     pub fn connect_evictor(&self, channel: OwnedFd) {
-        *threads::write(&self.evictor) = Some(Evictor::new(channel.into(), self.origin.stub).into());
+        *threads::write(&self.evictor) =
+            Some(Evictor::new(channel.into(), self.origin.stub, Arc::clone(&self.reach)).into());
     }
 
     /// Reports that the launcher has started the evictor as `process`.

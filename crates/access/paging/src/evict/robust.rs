@@ -105,7 +105,8 @@ pub fn catch_up(space: &Arc<Space>) {
 }
 
 fn shares_a_file(space: &Space, thread: Tid) -> bool {
-    let shares = lock(&space.spared_lists).shares_a_file || proc::shares_a_file(thread);
+    let shares =
+        lock(&space.spared_lists).shares_a_file || space.reach.call(|| proc::shares_a_file(thread)) == Some(true);
     lock(&space.spared_lists).shares_a_file |= shares;
     shares
 }

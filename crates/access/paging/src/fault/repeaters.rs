@@ -39,7 +39,7 @@ pub fn read(space: &Space, uffd: &Uffd) -> io::Result<Batch> {
                 _ => only_faults = false,
             }
         }
-        if !only_faults || !uffd.is_changing(space.sentinel()) {
+        if !only_faults || !space.is_changing(uffd) {
             break;
         }
         moved.add(space, |thread| faults.get(&thread).is_some_and(|count| *count > 1));

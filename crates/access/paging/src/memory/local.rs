@@ -25,21 +25,27 @@ impl Kept {
         Self { space: Arc::clone(space), pages }
     }
 
+    /// Keeps the same pages in another space.
+    #[must_use]
+    pub fn copy_to(&self, space: &Arc<Space>) -> Self {
+        Self::new(space, self.pages.clone())
+    }
+
     /// Whether it keeps exactly these pages.
     pub fn is(&self, space: &Arc<Space>, pages: &Range<u64>) -> bool {
         Arc::ptr_eq(&self.space, space) && self.pages == *pages
     }
 
-    /// Waits until all of the pages are present, even those that the program has never touched.
+    /// Waits until all of the pages are in memory or in swap, even those that the program has never touched.
     pub fn bring_in(&self) -> Result<(), NotYet> {
         let mut is_ready = true;
         for (page, seen) in self.pages.clone().zip(self.space.observe(self.pages.clone())) {
             let table = self.space.table();
             let entry = table.get(page);
-            if entry.is_local() && (seen.is_present() || self.space.page_map.get().is_none()) {
+            if entry.is_local() && (!seen.is_empty() || self.space.page_map.get().is_none()) {
                 continue;
             }
-            if entry.is_blank() && (seen.is_present() || !table.mapped.contains(&page)) {
+            if entry.is_blank() && (!seen.is_empty() || !table.mapped.contains(&page)) {
                 continue;
             }
             is_ready = false;
@@ -78,7 +84,7 @@ impl Space {
                 self.request(page);
                 Err(NotYet)
             }
-            State::Absent => Ok(!table.mapped.contains(&page) || self.is_present(page)),
+            State::Absent => Ok(!table.mapped.contains(&page) || self.has_page(page)),
             _ => Err(NotYet),
         }
     }
@@ -112,9 +118,9 @@ impl Space {
         NotYet::unless(remote.is_empty())
     }
 
-    /// Whether the kernel has this page in memory. It is false for every page of a non-dumpable process.
-    pub fn is_present(&self, page: u64) -> bool {
-        self.observe(page..page + 1)[0].is_present()
+    /// Whether the kernel has this page in memory or in swap. It is false for every page of a non-dumpable process.
+    pub fn has_page(&self, page: u64) -> bool {
+        !self.observe(page..page + 1)[0].is_empty()
     }
 
     /// How many of these pages are remote, counting no further than `most`.

@@ -5,5 +5,6 @@ pub mod chunk;
 pub mod copies;
 pub mod fork;
 pub mod local;
+pub mod reach;
 pub mod space;
 pub mod table;

@@ -14,11 +14,12 @@ use std::time::Instant;
 use fatewire_sys::keep_alive::KeepAliveRing;
 use fatewire_sys::maps::Maps;
 use fatewire_sys::thread::Tid;
-use fatewire_sys::uffd::Uffd;
+use fatewire_sys::uffd::{FillError, Uffd};
 use fatewire_sys::{page_map, proc};
 use zerocopy::IntoBytes;
 
 use super::fork::family::Family;
+use super::reach::Reach;
 use super::table::{CHUNK_PAGES, PageCounts, Table, index};
 use crate::abi::{PAGE, area};
 use crate::evict::clock::{Observation, Victim};
@@ -54,6 +55,8 @@ pub struct Space {
     pub(crate) uffd: Uffd,
     /// Reports faults on shared memory. The space gets it with its first shared mapping that is paged, or from its parent.
     pub(crate) shared_uffd: OnceLock<Uffd>,
+    /// The pager's calls on it.
+    pub reach: Arc<Reach>,
     /// What the stub has set up in it.
     pub origin: Arc<Origin>,
     /// The related spaces. It is set when this space first forks, or when a fork creates it.
@@ -169,6 +172,7 @@ impl Space {
             place,
             uffd,
             shared_uffd: OnceLock::new(),
+            reach: Arc::default(),
             origin,
             family: OnceLock::new(),
             was_parent: false.into(),
@@ -254,9 +258,18 @@ impl Space {
 
     /// Like [`Space::exclusive`], but returns `None` while a mapping change has not yet been applied to the table.
     pub(crate) fn caught_up(&self) -> Option<RwLockWriteGuard<'_, Events>> {
-        let is_changing = self.uffd.is_changing(self.sentinel());
+        let is_changing = self.is_changing(&self.uffd);
         self.set_deferred(is_changing);
         (!is_changing).then(|| self.exclusive())
+    }
+
+    pub(crate) fn is_changing(&self, uffd: &Uffd) -> bool {
+        self.reach.call(|| uffd.is_changing(self.sentinel())) == Some(true)
+    }
+
+    /// Fills private pages, and returns how many bytes that was. A thread that is about to be killed waits in vain.
+    pub(crate) fn fill(&self, page: u64, data: &[u8]) -> Result<usize, FillError> {
+        self.reach.call(|| self.uffd.fill(page * PAGE, data)).unwrap_or(Err(FillError::Later))
     }
 
     /// Records whether a mapping change has just forced the pager to defer a step, which starts or resets the count in
@@ -279,11 +292,15 @@ impl Space {
         }
     }
 
+    fn ask_page_map<T>(&self, ask: impl FnOnce(&File) -> std::io::Result<T>) -> Option<T> {
+        self.reach.call(|| ask(self.page_map.get()?).ok())?
+    }
+
     /// Reads the `pagemap` entries of `pages`. For a non-dumpable process, every page appears absent.
     pub(crate) fn observe(&self, pages: Range<u64>) -> Vec<Observation> {
         let mut words: Vec<u64> = pages.clone().map(|_| 0).collect();
         // A short read leaves zeros.
-        let _ = self.page_map.get().map(|map| map.read_exact_at(words.as_mut_bytes(), pages.start * 8));
+        let _ = self.ask_page_map(|map| map.read_exact_at(words.as_mut_bytes(), pages.start * 8));
         words.into_iter().map(Observation).collect()
     }
 
@@ -299,14 +316,14 @@ impl Space {
 
     /// The parts of `range` that are registered with the userfaultfd. The kernel will not say for a non-dumpable process.
     pub(crate) fn registered(&self, range: Range<u64>) -> Option<Vec<Range<u64>>> {
-        let found = page_map::registered(self.page_map.get()?, addresses(range)).ok()?;
+        let found = self.ask_page_map(|map| page_map::registered(map, addresses(range)))?;
         Some(found.into_iter().map(pages).collect())
     }
 
     /// Whether the kernel says that a page is registered, and neither present nor in swap.
     pub(crate) fn is_missing(&self, page: u64) -> bool {
         let mut word = 0_u64;
-        self.page_map.get().is_some_and(|map| map.read_exact_at(word.as_mut_bytes(), page * 8).is_ok())
+        self.ask_page_map(|map| map.read_exact_at(word.as_mut_bytes(), page * 8)).is_some()
             && Observation(word).is_empty()
             && self.registered(page..page + 1).is_some_and(|found| !found.is_empty())
     }

@@ -237,7 +237,9 @@ impl Tracer {
     pub(in crate::trace) fn attach(&mut self, id: Tid, uffd: Uffd, origin: Origin, layout: Layout) -> Handled {
         let heap_end = layout.heap_end.map_or_else(|| proc::heap_start(id), Ok).map_err(to("find a program's heap"))?;
         let space = self.pager.attach(uffd, origin).map_err(Unhandled::Fatal)?;
-        let place = self.census.add_image(space, heap_end).space.place;
+        let image = self.census.add_image(space, heap_end);
+        image.keep_title(id);
+        let place = image.space.place;
         if references::has_writer(id) {
             // The space has no evictor yet, so there is no need to wait.
             let _ = self.scans.keep_space_local(&self.census, place);

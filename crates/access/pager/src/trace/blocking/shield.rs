@@ -7,7 +7,7 @@ use fatewire_sys::thread::Tid;
 use super::state::Shielded;
 use crate::calls::descriptor::wants_credentials;
 use crate::calls::outcome::Handled;
-use crate::calls::registers::{again, has};
+use crate::calls::registers::{again, has, is_restarting};
 use crate::calls::remainder::is_interruption;
 use crate::calls::signals::SignalSets;
 use crate::trace::Tracer;
@@ -62,7 +62,7 @@ impl Tracer {
             let after = shielded.after.unwrap_or(now);
             id.set_registers(&after)?;
             // Only the kernel's signal handling turns a result that asks for a restart into one.
-            if is_interruption(after.rax.cast_signed()) {
+            if is_interruption(after.rax.cast_signed()) || is_restarting(&after) {
                 id.interrupt()?;
             }
         }

@@ -10,7 +10,7 @@ use fatewire_sys::thread::Tid;
 use super::dumps::forbid_dump;
 use super::sleepers::sampled_file;
 use crate::calls::outcome::{Handled, Unhandled};
-use crate::calls::registers::{CALL_BYTES, again};
+use crate::calls::registers::{CALL_BYTES, again, is_restarting};
 use crate::calls::remainder::{INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED};
 use crate::calls::signals::{dumps_core, is_unseen};
 use crate::trace::Tracer;
@@ -27,6 +27,12 @@ fn is_left_to_kernel(now: &Registers) -> bool {
     use libc::{SYS_futex, SYS_nanosleep, SYS_rt_sigprocmask, SYS_sched_yield, SYS_tgkill, SYS_wait4, SYS_waitid};
     let calls = [SYS_futex, SYS_nanosleep, SYS_rt_sigprocmask, SYS_sched_yield, SYS_tgkill, SYS_wait4, SYS_waitid];
     now.orig_rax.cast_signed() < 0 || calls.contains(&now.orig_rax.cast_signed())
+}
+
+/// Whether a thread with these registers has been interrupted in a call that the kernel is about to restart, and that is no wait for a child.
+fn is_plain_sleep(now: &Registers) -> bool {
+    let call = now.orig_rax.cast_signed();
+    call >= 0 && now.rcx == now.rip && is_restarting(now) && ![libc::SYS_wait4, libc::SYS_waitid].contains(&call)
 }
 
 /// Makes a thread's next instruction raise `signal`, since it must run none of its own once it is untraced.
@@ -96,6 +102,13 @@ impl Tracer {
         if call >= 0 && result == INTERRUPTED && call != libc::SYS_close {
             registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
             id.set_registers(&registers)?;
+        }
+        if signal == 0
+            && is_plain_sleep(&registers)
+            && self.census.is_running(id)
+            && let Some(reaping) = self.next_reaping(id, registers)
+        {
+            return self.insert_call(id, Stop::Paused, reaping, registers);
         }
         self.resume(id, Resume::Run(signal))
     }

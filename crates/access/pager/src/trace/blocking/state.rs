@@ -42,6 +42,8 @@ pub enum Stage {
     Returned,
     /// The thread is making an alias for this argument, in place of the remainder.
     Duplicating(Argument),
+    /// The thread is reaping an evictor, in place of the remainder.
+    Reaping,
 }
 
 impl Rest {

@@ -3,6 +3,8 @@
 //! The evictor keeps the child's mapped files open, with their locks. An untraced child has no exit stop at which to
 //! [outlast it](crate::trace::helpers), so its parent is held at the end of its `wait` instead.
 
+use std::sync::Arc;
+
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
@@ -30,11 +32,13 @@ impl Tracer {
     pub(super) fn dismiss_evictor(&mut self, id: Tid) {
         if let Some(image) = self.census.image(id).filter(|image| image.users == 1) {
             image.space.stop_evicting();
-            let place = image.space.place;
+            let (place, reach) = (image.space.place, Arc::clone(&image.space.reach));
             let (killed, outliving) =
                 (self.helpers.kill_evictor(&mut self.census, place), &mut self.control.gate().outliving);
             outliving.retain(|evictor| evictor.exists());
             outliving.extend(killed);
+            self.control.gate().reached.push(reach);
+            self.control.gate().reached.retain(|reach| !reach.give_up());
         }
     }
 
@@ -46,6 +50,8 @@ impl Tracer {
         // A traced thread's stop can overtake the porter's notice of the end.
         let is_early = !self.control.is_untraced(id)
             && self.control.untraced_children(&self.census, id).any(|child| proc::state(child).is_none());
+        self.control.gate().reached.retain(|reach| !reach.give_up());
+        let is_early = is_early || !self.control.gate().reached.is_empty();
         let outliving = &mut self.control.gate().outliving;
         outliving.retain(|evictor| evictor.exists() && proc::is_dying(*evictor));
         if is_early || !outliving.is_empty() || !self.releases.is_empty() { Err(Unhandled::Wait) } else { Ok(()) }

@@ -73,6 +73,8 @@ impl Tracer {
             Errand::FailClone(error) if is_restarting(&call) => self.answer(id, call, -error),
             Errand::CloneAgain if is_restarting(&call) && self.hand_over(id, again(call))? => Ok(()),
             Errand::Attach => self.attach_after(id, call, group_stopped),
+            // Nothing else may ever ask for the evictor again, so this must not give way to another thread's call.
+            Errand::GoOn => self.census.wait_for_owner(id).and_then(|()| self.go_on(id, group_stopped)),
             _ => self.go_on(id, group_stopped),
         }
     }

@@ -10,16 +10,19 @@
 //! | An `mremap` that grows locked memory | It waits for fills that the kernel refuses. | The new part is unregistered meanwhile. |
 //! | Two forks or `mremap`s in one paged address space | Their events do not show which came first. | The task is ended. |
 
+use std::time::Instant;
+
 use fatewire_gate::Notice;
+use fatewire_gate::calls::CLONES;
 use fatewire_gate::porter::ENTRY_WAIT_MAX;
 use fatewire_sys::proc;
-use fatewire_sys::ptrace::{Registers, Stop, Tracee};
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
 use super::Errand;
 use super::state::OverdueCall;
 use crate::calls::inspect::read_if_present;
-use crate::calls::outcome::Handled;
+use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::has;
 use crate::trace::Tracer;
 use crate::trace::memory::call::Call;
@@ -42,6 +45,18 @@ impl Tracer {
             }
             notice => Some(notice),
         }
+    }
+
+    /// Has a thread wait at the entry to its call while another owns their space. A clone that would soon be overdue is put
+    /// off instead: its thread waits in a ptrace stop, which has no limit, and then calls again. That also shortens the queue.
+    pub(in crate::trace) fn wait_for_turn(&mut self, id: Tid) -> Handled {
+        let since = *self.census.thread(id).keeping.queues_since.get_or_insert_with(Instant::now);
+        let is_put_off = since.elapsed() > ENTRY_WAIT_MAX / 4
+            && self.control.is_untraced(id)
+            && !self.control.is_overdue(id)
+            && CLONES.contains(&id.registers()?.orig_rax.cast_signed())
+            && self.reserve(id, Errand::GoOn);
+        if is_put_off { self.resume(id, Resume::Run(0)) } else { Err(Unhandled::Wait) }
     }
 
     /// Records that the call with these registers is overdue.

@@ -6,13 +6,14 @@
 //!
 //! - A wait that only helpers could satisfy fails with `ECHILD`.
 //! - An exiting helper is kept in its exit stop until none of its parent's threads is in a wait.
-//! - The parent's next wait first reaps that helper, and is then restarted.
+//! - The parent's next wait first reaps that helper, and is then restarted. A parent that sleeps in another call does not put that off.
 
 pub mod broadcast;
 mod dismissal;
 pub mod kill;
 pub mod reapers;
 pub mod waits;
+mod zombies;
 
 use std::collections::VecDeque;
 
@@ -49,6 +50,8 @@ pub struct Helpers {
     /// For each helper that has ended, its parent and the id by which the parent knows it.
     signals: VecDeque<(Tid, u32)>,
     reaper_pause: Option<ReaperPause>,
+    /// The evictors that have ended, each after its reaper, which has not been made to collect it yet.
+    unreaped: Vec<(Tid, Tid)>,
     /// The spaces whose evictors have been killed, and when.
     lost_evictors: Vec<(u32, Moment)>,
     /// The evictors that [`Helpers::begin_teardown`] has killed, until they have gone.
@@ -152,6 +155,7 @@ impl Helpers {
         } else if let (Some(parent), Some(known_as)) = (adopter(census, id), proc::namespace_ids(id).pop()) {
             self.signals.truncate(SIGNALS_MAX - 1);
             self.signals.push_front((parent, known_as));
+            self.unreaped.extend(self.evictors.contains(&id).then_some((parent, id)));
         }
         self.children.insert(id, HelperState::Zombie);
         self.forget_reaped_helpers();

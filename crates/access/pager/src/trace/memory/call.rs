@@ -51,8 +51,10 @@ pub enum Call {
     Receive,
     /// A call that reads or writes through `/proc/PID/mem`.
     MemoryFile,
-    /// A call on the `pagemap` of a paged process.
+    /// A call on the `pagemap` of a paged process, or a debugger's access to a word of one.
     Inquiry,
+    /// A `prctl` that may move the process's arguments or environment.
+    Title,
     /// An `io_submit` whose batch has been shortened, with the count that the program gave.
     Submit {
         count: u64,
@@ -78,6 +80,7 @@ impl Call {
                 | Self::Receive
                 | Self::MemoryFile
                 | Self::Inquiry
+                | Self::Title
         )
     }
 

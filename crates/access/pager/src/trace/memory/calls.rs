@@ -24,7 +24,7 @@ impl Tracer {
     pub(in crate::trace) fn enter_call(&mut self, id: Tid) -> Handled {
         let Some(image) = self.census.image(id) else { return self.resume(id, Resume::Run(0)) };
         if image.owner.is_some_and(|owner| owner != id) {
-            return Err(Unhandled::Wait);
+            return self.wait_for_turn(id);
         }
         let space = Arc::clone(&image.space);
         let mut registers = id.registers()?;
@@ -64,6 +64,7 @@ impl Tracer {
                 self.prepare_exit(id, &space).map(|()| Some(Call::Exec))?
             }
             libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
+            libc::SYS_prctl if int(registers.rdi) == libc::PR_SET_MM => Some(Call::Title),
             libc::SYS_mlockall => {
                 if let Some(image) = self.census.image(id) {
                     image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
@@ -116,6 +117,8 @@ impl Tracer {
         let call = call.clone();
         if let Call::Submit { count } = call {
             return self.exit_submit(id, count);
+        } else if let Call::Title = call {
+            return self.exit_title(id);
         } else if let Call::Inquiry = call {
             self.release(id);
             return self.resume(id, Resume::Run(0));

@@ -76,7 +76,7 @@ impl Tracer {
         let image = self.census.threads.get(&id).filter(is_due).and_then(|it| self.census.images.get(&it.image?));
         let Some(space) = image.filter(|it| it.has_had_evictor).map(|it| Arc::clone(&it.space)) else { return Ok(()) };
         let (head, mut pages) = (id.robust_list().unwrap_or(0), Vec::new());
-        if head != 0 && space.is_present(head / PAGE) && id.read_word(head).is_ok_and(|first| first != head) {
+        if head != 0 && space.has_page(head / PAGE) && id.read_word(head).is_ok_and(|first| first != head) {
             self.await_exit_pages(id)?;
             let thread = self.census.thread(id);
             thread.waits_since = None;
@@ -155,7 +155,7 @@ impl Tracer {
             }
             // This is a file page that is not resident. Reading it would wait for a file system, whose server may be a
             // process that the tracer has stopped.
-            if !space.is_present(page) && windows(&self.census, &self.pager, id, page..page + 1)?.is_empty() {
+            if !space.has_page(page) && windows(&self.census, &self.pager, id, page..page + 1)?.is_empty() {
                 return Ok(None);
             }
         }
@@ -185,7 +185,7 @@ impl Tracer {
     }
 
     /// Handles a thread that is stopped at its exit or after an exec. If it is the last in its address space, this kills
-    /// the evictor, and returns [`Unhandled::Wait`] until that has gone.
+    /// the evictor, and returns [`Unhandled::Wait`] until that has gone and the pager's own calls on the space have returned.
     pub(in crate::trace) fn outlast_evictor(&mut self, id: Tid) -> Handled {
         self.census.note_finished(id);
         let place = self.census.threads.get(&id).and_then(|thread| thread.image);
@@ -201,10 +201,14 @@ impl Tracer {
                 self.census.thread(id).outlasts.extend(killed);
             }
         }
+        let is_reached = self
+            .census
+            .image(id)
+            .is_some_and(|image| image.finished == image.users && !image.has_crashed && !image.space.reach.give_up());
         // The evictor's SIGCHLD must have been removed too, or the one for this process would merge with it.
         let is_there = |evictor: &Tid| evictor.exists() || self.helpers.is_pausing_for(&self.control, *evictor, id);
         let waits = !self.control.dying
-            && self.census.threads.get(&id).is_some_and(|thread| thread.outlasts.iter().any(is_there));
+            && (is_reached || self.census.threads.get(&id).is_some_and(|thread| thread.outlasts.iter().any(is_there)));
         if waits { Err(Unhandled::Wait) } else { Ok(()) }
     }
 

@@ -1,5 +1,5 @@
-//! Brings in remote pages before a read or write through `/proc/PID/mem`, which fails on a missing page and does not
-//! wait for it.
+//! Brings in remote pages before a read or write through `/proc/PID/mem` or `ptrace`, which fails on a missing page and
+//! does not wait for it.
 //!
 //! The seccomp filter cannot tell which file a descriptor refers to. It stops the calls whose offset is as large as an
 //! address, which is true of practically no other file.
@@ -10,14 +10,16 @@ use std::sync::Arc;
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::shmem::EvictionGuard;
 use fatewire_paging::{Kept, Space};
-use fatewire_sys::ptrace::Registers;
+use fatewire_sys::proc;
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
 use super::call::Call;
-use crate::calls::inspect::memory_owner;
+use crate::calls::inspect::{memory_owner, shares_ids};
 use crate::calls::outcome::{Handled, Unhandled};
-use crate::calls::registers::span;
+use crate::calls::registers::{int, span};
 use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 /// The least offset that is taken for an address.
 pub(super) const ADDRESS_MIN: u64 = 1 << 46;
@@ -40,6 +42,19 @@ impl Tracer {
             _ => span(registers.r10, BYTES_GUESSED),
         };
         self.bring_in(id, space, pages).map(|()| Some(Call::MemoryFile))
+    }
+
+    /// Handles the entry to a `ptrace` that reads or writes a word of a debuggee.
+    pub(in crate::trace) fn enter_peek(&mut self, id: Tid) -> Handled {
+        let call = id.registers()?;
+        let named = int(call.rsi);
+        let is_named = |it: &Tid| proc::own_thread_id(*it) == Some(named) && proc::tracer(*it) == Some(id.0);
+        let debuggee =
+            if shares_ids(id) { Some(Tid(named)) } else { self.census.threads.keys().copied().find(is_named) };
+        let Some(space) = debuggee.and_then(|it| self.census.space(it)) else { return self.resume(id, Resume::Run(0)) };
+        self.bring_in(id, space, span(call.rdx, 8))?;
+        self.census.thread(id).phase = Phase::Calling(Call::Inquiry);
+        self.resume(id, Resume::UntilCallExit)
     }
 
     /// Waits until these pages are local, and keeps them so until the thread's call ends.

@@ -13,6 +13,9 @@ pub mod pieces;
 pub mod plan;
 pub mod starvation;
 pub mod tables;
+pub mod title;
+
+use std::time::Instant;
 
 use fatewire_paging::{Inquiry, Kept, SparedList};
 use foldhash::{HashMap, HashSet};
@@ -36,6 +39,8 @@ pub struct Keeping {
     inquiries: Vec<Inquiry>,
     /// When it entered `exit_group`.
     exits_since: Option<Moment>,
+    /// When its present call first found that another thread owns the space. The porter goes by the same clock.
+    pub(super) queues_since: Option<Instant>,
     walk: Walk,
     /// A traced thread's robust mutexes, for the case that its task is killed.
     shared_list: Option<SparedList>,
@@ -48,6 +53,7 @@ impl Keeping {
     pub fn begin_stop(&mut self) {
         self.walk = Walk::default();
         self.until_resumed = None;
+        self.queues_since = None;
     }
 
     pub fn take_pages(&mut self) -> Vec<Kept> {

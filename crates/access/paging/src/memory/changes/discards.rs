@@ -24,16 +24,22 @@ impl Space {
         self.await_evictions(pages)
     }
 
+    fn is_guard(&self, page: u64) -> bool {
+        let find = |map| page_map::guards(map, addresses(page..page + 1)).ok();
+        self.observe(page..page + 1)[0].is_swapped()
+            && self.page_map.get().and_then(find).is_some_and(|it| !it.is_empty())
+    }
+
     /// The pages of `range` that the table calls local, with what the kernel says of each.
     fn observe_local(&self, range: Range<u64>) -> Vec<Victim> {
         let local: Vec<u64> = self.table().pages_in(range, State::LOCAL).collect();
         self.observe_each(&local)
     }
 
-    /// The pages of `range` that the table calls local, and that the kernel has. It is quick if the kernel has few.
+    /// The pages of `range` that the table calls local, and that the kernel has in memory or in swap. It is quick if the kernel has few.
     fn find_present(&self, range: Range<u64>) -> Vec<u64> {
         let first = self.table().pages_in(range.clone(), State::LOCAL).next();
-        let search = |(map, first)| page_map::present(map, addresses(first..range.end)).ok();
+        let search = |(map, first)| page_map::populated(map, addresses(first..range.end)).ok();
         let found = self.page_map.get().zip(first).and_then(search);
         let table = self.table();
         found.into_iter().flatten().flat_map(|present| table.pages_in(pages(present), State::LOCAL)).collect()
@@ -71,7 +77,7 @@ impl Update<'_> {
             return space.table().guard(pages);
         }
         let used: Vec<u64> = space.table().used_pages(pages).map(|(page, _)| page).collect();
-        for page in used.into_iter().filter(|page| space.observe(*page..page + 1)[0].is_guard()) {
+        for page in used.into_iter().filter(|page| space.is_guard(*page)) {
             space.table().guard(page..page + 1);
         }
     }
@@ -81,7 +87,7 @@ impl Update<'_> {
         let space = self.space;
         let guards = space.table().guards_in(&range);
         for guards in guards {
-            let find = || page_map::swapped(space.page_map.get()?, addresses(guards.clone())).ok();
+            let find = || page_map::guards(space.page_map.get()?, addresses(guards.clone())).ok();
             let Some(left) = (if is_complete { Some(Vec::new()) } else { find() }) else { continue };
             let left: RangeSet<_> = left.into_iter().map(pages).collect();
             left.gaps(&guards).for_each(|pages| space.table().unguard(pages));

@@ -165,6 +165,6 @@ fn measure(pager: &Pager, overrun: &mut Overrun) -> Option<i64> {
 /// Reads the space's `smaps_rollup`. It falls back to another thread if the process's main thread has exited.
 fn sizes(space: &Space) -> io::Result<String> {
     let process = *space.process.get().ok_or(ErrorKind::NotFound)?;
-    let read = |thread| proc::read(thread, "smaps_rollup");
+    let read = |thread| space.reach.call(|| proc::read(thread, "smaps_rollup")).ok_or(ErrorKind::NotFound)?;
     read(process).or_else(|_| read(proc::threads(process).pop().ok_or(ErrorKind::NotFound)?))
 }
