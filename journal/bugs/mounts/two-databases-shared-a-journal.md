@@ -16,3 +16,10 @@ only needed to wait, and lets a tenant take another's path by naming it.
 **Cost.** An `open` and up to five `fcntl` calls for each of SQLite's locks, beside its two commits at the controller. A writer needs to be able to read its folder.
 
 **Tests.** `client/two-databases-at-one-path-share-a-journal.py` and `client/sqlite-beside-a-clone-misses-its-journal.py`.
+
+## A hole in that fix
+
+A model tester killed a task that had a record and no hot file, and then a writer of another rack or tenant at the same path. The first record vouched for the second's log. We had seen that it took two crashes, and had let it pass.
+
+A writer now leaves a symbolic link, `PATH-fatewire`, which names its volume until its journal has gone. A hot file beside another volume's link is refused. That costs each transaction a link and its removal.
+On a file system without links, only the rack's record is left. `clients/a-stale-record-admits-another-volumes-journal.py` tests it.

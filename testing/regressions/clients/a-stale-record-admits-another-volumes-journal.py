@@ -6,8 +6,6 @@ A reader of volume `a` is killed with its database open in WAL mode, so the rack
 another rack, is then written at the same path, and its writer is killed too. Each volume is then read there.
 
 In MODE=tenant `b` belongs to another tenant of the same rack. CONTROL=1 lets the reader close its database."""
-# expected to fail: If a killed program had a `--map` database open, and a volume of another rack or tenant later leaves a journal at the same path, the first database takes that journal's rows and the second loses them.
-# loss: commits of one mapped SQLite database land in another
 # variants: MODE=tenant
 
 import sqlite3

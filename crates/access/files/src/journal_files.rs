@@ -1,10 +1,14 @@
 //! The files that SQLite keeps beside a mapped database, which tasks that map other volumes at the same path would share.
 //!
 //! Such tasks take turns, by shared locks on bytes of the folder. The bytes name the file, the kind of use and the volume, so they
-//! work across racks and clusters, and end with their process.
+//! work across racks and clusters, and end with their process. What a killed writer leaves is known by its *label*, a symbolic link that names
+//! its volume. SQLite's own sync of the folder makes that durable with the journal.
 
+use crate::on_behalf::as_user;
+use fatewire_wire::service::Account;
 use nix::fcntl::{FcntlArg, fcntl};
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, readlinkat, symlinkat, unlinkat};
+use rustix::io::Errno;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -16,11 +20,16 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The bits of a byte's offset that name the volume. The next says whether it writes, and the rest name the file.
 const VOLUME_BITS: u32 = 40;
 
+/// What the name of a label adds to that of the mapped file.
+const LABEL: &str = "-fatewire";
+
 /// The surroundings of one mapped file.
 pub(crate) struct JournalFiles {
     folder: OwnedFd,
     name: OsString,
     volume: i64,
+    /// The program's user, if that is not this process's.
+    user: Option<Account>,
 }
 
 /// Keeps the databases of other volumes from the path until it is dropped: all of them if it `writes`, and else their writers.
@@ -30,10 +39,10 @@ pub(crate) struct Turn {
 }
 
 impl JournalFiles {
-    /// `volume` tells the mapped volume from every other that this host could map.
-    pub fn new(folder: &Path, name: OsString, volume: &[u8]) -> io::Result<Self> {
+    /// `volume` tells the mapped volume from every other, on whichever host.
+    pub fn new(folder: &Path, name: OsString, volume: &[u8], user: Option<Account>) -> io::Result<Self> {
         let volume = (xxh3_64(volume) >> (64 - VOLUME_BITS)).cast_signed();
-        Ok(Self { folder: crate::namespace::open_path(folder)?, name, volume })
+        Ok(Self { folder: crate::namespace::open_path(folder)?, name, volume, user })
     }
 
     /// Returns `None` if it is another volume's turn. That is not asked if the caller `has_as_much` already.
@@ -73,13 +82,52 @@ impl JournalFiles {
         })
     }
 
-    /// Whether SQLite has finished with its journal and has no log, even after a crash of their file system.
+    /// Whether the label names another volume. Earlier releases left none.
+    pub fn are_foreign(&self) -> bool {
+        self.has_own_label().is_ok_and(|it| !it)
+    }
+
+    /// Says that what SQLite is about to write here is this volume's. Nothing may be hot that is foreign.
+    pub fn label(&self) -> io::Result<()> {
+        let is_stale = match self.has_own_label() {
+            Ok(true) => return Ok(()),
+            Err(Errno::NOENT) => false,
+            other => !other?,
+        };
+        let replace = || {
+            if is_stale {
+                unlinkat(&self.folder, self.beside(LABEL), AtFlags::empty()).or_else(unless(&[Errno::NOENT]))?;
+            }
+            // Another task of this volume has been quicker, the user can make no journal either, or the file system has no links.
+            let harmless = [Errno::EXIST, Errno::ACCESS, Errno::ROFS, Errno::PERM];
+            symlinkat(self.own_label(), &self.folder, self.beside(LABEL)).or_else(unless(&harmless))
+        };
+        self.user.as_ref().map_or_else(|| Ok(replace()?), |user| as_user(user, replace))
+    }
+
+    fn own_label(&self) -> String {
+        format!("volume-{:x}", self.volume)
+    }
+
+    fn has_own_label(&self) -> rustix::io::Result<bool> {
+        readlinkat(&self.folder, self.beside(LABEL), Vec::new()).map(|it| it.as_bytes() == self.own_label().as_bytes())
+    }
+
+    fn beside(&self, suffix: &str) -> OsString {
+        [self.name.as_os_str(), suffix.as_ref()].join("".as_ref())
+    }
+
+    /// Whether SQLite has finished with its journal and has no log, even after a crash of their file system. The label then goes too.
     pub fn are_gone(&self) -> bool {
         let sync = || {
             self.open("-journal")?.iter().try_for_each(File::sync_all)?;
             self.open_folder()?.sync_all()
         };
-        !self.are_hot() && matches!(self.open("-wal"), Ok(None)) && sync().is_ok()
+        let are_gone = !self.are_hot() && matches!(self.open("-wal"), Ok(None)) && sync().is_ok();
+        if are_gone && self.has_own_label() == Ok(true) {
+            let _ = unlinkat(&self.folder, self.beside(LABEL), AtFlags::empty());
+        }
+        are_gone
     }
 
     /// Whether there is a journal or a log, even an empty one.
@@ -92,12 +140,20 @@ impl JournalFiles {
     }
 
     fn open(&self, suffix: &str) -> io::Result<Option<File>> {
-        let name = [self.name.as_os_str(), suffix.as_ref()].join("".as_ref());
-        match openat(&self.folder, name, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
-            Err(rustix::io::Errno::NOENT) => Ok(None),
+        match openat(
+            &self.folder,
+            self.beside(suffix),
+            OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC,
+            Mode::empty(),
+        ) {
+            Err(Errno::NOENT) => Ok(None),
             file => Ok(Some(file?.into())),
         }
     }
+}
+
+fn unless(harmless: &[Errno]) -> impl Fn(Errno) -> rustix::io::Result<()> {
+    |error| if harmless.contains(&error) { Ok(()) } else { Err(error) }
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "the kinds of lock are small numbers")]
@@ -113,7 +169,7 @@ mod tests {
     fn a_writer_shares_its_path_only_with_its_own_volume() {
         let folder = tempfile::tempdir().unwrap();
         let take = |name: &str, volume: &[u8], writes| {
-            JournalFiles::new(folder.path(), name.into(), volume).unwrap().take_turn(writes, false).unwrap()
+            JournalFiles::new(folder.path(), name.into(), volume, None).unwrap().take_turn(writes, false).unwrap()
         };
         let reader = take("db", b"a", false).unwrap();
         assert!(take("db", b"b", false).is_some() && take("db", b"b", true).is_none());

@@ -32,8 +32,10 @@ pub(crate) static SPARE_PORT: Mutex<()> = Mutex::new(());
 pub struct Site<'a> {
     /// The name of its host.
     pub host: &'a str,
-    /// Tells its cluster from the host's others.
+    /// Tells its cluster from others, on every host.
     pub cluster: &'a [u8],
+    /// The program's user, if that is not this process's.
+    pub user: Option<&'a fatewire_wire::service::Account>,
     /// The volume whose file system is on a device, if the task uses that.
     pub volume_on: &'a dyn Fn(u64) -> Option<RegionId>,
 }
@@ -74,7 +76,7 @@ impl Journals {
             format!("{path:?} on the host {}", site.host)
         };
         let volume = fatewire_wire::encode(&(site.cluster, task.rack(), mapping.region));
-        let files = JournalFiles::new(&folder, name.into(), &volume)?;
+        let files = JournalFiles::new(&folder, name.into(), &volume, site.user.cloned())?;
         let (task, mapping, turns) = (task.clone(), mapping.clone(), BTreeMap::new());
         Ok(Self { task, mapping, path, place, writer: None, files, turns, complain: Some(complain) })
     }
@@ -120,13 +122,18 @@ impl Journals {
         };
         let (writes, earlier) = (journal != Journal::Read, self.turns.get(&lock.owner));
         let turn = self.files.take_turn(writes, earlier.is_some_and(|it| it.writes || !writes));
-        let unusable = |error| Error::Refused(Refusal::Invalid(format!("its folder cannot be locked: {error}")));
+        let unusable =
+            |error| Error::Refused(Refusal::Invalid(format!("its folder cannot be locked or labelled: {error}")));
         let Some(turn) = turn.map_err(unusable)? else {
             self.explain("SQLite is busy with another volume at that path, and they would share a journal; give each its own path");
             return Ok(false);
         };
         // Its turn keeps other volumes' journals from appearing later. One of its own volume's may be going meanwhile.
         if !self.turns.contains_key(&lock.owner) && self.files.are_hot() {
+            if self.files.are_foreign() {
+                let why = "the journal or log beside it is another volume's; open that database there first, or choose another path";
+                return Err(Error::Refused(Refusal::Invalid(why.into())));
+            }
             self.note(Journal::Found).or_else(|error| if self.files.are_hot() { Err(error) } else { Ok(()) })?;
         }
         match self.note(journal) {
@@ -136,6 +143,9 @@ impl Journals {
                 self.note(journal)?;
             }
             noted => noted?,
+        }
+        if writes {
+            self.files.label().map_err(unusable)?;
         }
         self.turns.insert(lock.owner, turn);
         self.writer = lock.is_exclusive.then_some(lock.owner).or(self.writer);

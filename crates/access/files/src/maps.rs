@@ -5,7 +5,6 @@ use crate::journals::{Journals, SPARE_PORT, Site};
 use crate::{Error, Namespace, Remote};
 use fatewire_client::Task;
 use fatewire_sys::mount::{device_number, stat_in_child};
-use fatewire_wire::service::Account;
 use std::io;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -86,7 +85,6 @@ impl Maps {
         task: &Task,
         namespace: &Namespace,
         site: &Site<'_>,
-        user: Option<&Account>,
         complain: fn(&str),
     ) -> Result<Shown, Error> {
         let mut devices = Vec::new();
@@ -94,7 +92,7 @@ impl Maps {
             let journals = Journals::new(task, mapping, (site, &map.path), complain);
             let mut journals = journals.map_err(|error| Error::Path(map.path.clone(), error))?;
             let arbiter = Box::new(move |action, lock| journals.lock(action, lock));
-            show(Remote::new(task, mapping), &map.path, Users::Programs(arbiter, user))?;
+            show(Remote::new(task, mapping), &map.path, Users::Programs(arbiter, site.user))?;
             // Until the first `stat`, the kernel assumes that the file is empty and that root owns it, so it would append
             // at offset 0, and refuse writes in an ordinary user's namespace.
             let device = stat_in_child(&map.path).and_then(|()| device_number(&map.path));

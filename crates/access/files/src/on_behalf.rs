@@ -55,7 +55,7 @@ pub(crate) fn open_file_for(user: &Account, path: &Path) -> Result<OwnedFd, Erro
 }
 
 /// Runs `work` on a thread of its own, which has the rights of `user`.
-fn as_user(user: &Account, work: impl FnOnce() -> rustix::io::Result<OwnedFd> + Send) -> io::Result<OwnedFd> {
+pub(crate) fn as_user<T: Send>(user: &Account, work: impl FnOnce() -> rustix::io::Result<T> + Send) -> io::Result<T> {
     let (uid, gid) = (Uid::from_raw(user.uid), Gid::from_raw(user.gid));
     let attempt = || {
         set_thread_groups(&Vec::from_iter(user.groups.iter().copied().map(Gid::from_raw)))?;
