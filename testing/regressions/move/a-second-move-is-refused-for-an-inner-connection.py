@@ -3,7 +3,6 @@
 Promise: "Unix connections among the service's own processes are kept" (docs/moving.md).
 
 The service is moved, connects to its own listener, and is moved again. CONTROL=1 leaves out the first move."""
-# expected to fail: A service whose processes connect to its own Unix listener is refused a second move, if the first went to another host or that socket is on a `--volume`.
 # one way: a movable service is always traced
 
 from harness import CONTROL, Rack, main, own_network, until

@@ -63,6 +63,14 @@ impl Descriptors {
         let volumes = Vec::from_iter(volumes.iter().filter_map(|it| it.canonicalize().ok()));
         let (mut this, mut sockets) = (Self::default(), BTreeMap::new());
         let (mut by_inode, mut nameless) = (BTreeMap::new(), Vec::<usize>::new());
+        let mut holders = BTreeMap::new();
+        for &id in processes {
+            for entry in Process::new(id.0)?.fd()? {
+                if let FDInfo { fd, target: FDTarget::Socket(inode), .. } = entry? {
+                    holders.insert(inode, (id, fd));
+                }
+            }
+        }
         for &id in processes {
             for entry in Process::new(id.0)?.fd()? {
                 let FDInfo { fd, target, .. } = entry?;
@@ -74,7 +82,7 @@ impl Descriptors {
                             None => *by_inode.entry(inode).or_insert(this.add_socket(
                                 copy(id, fd)?,
                                 inode,
-                                processes,
+                                &holders,
                                 &volumes,
                                 stays,
                             )?),
@@ -118,16 +126,22 @@ impl Descriptors {
         &mut self,
         file: OwnedFd,
         inode: u64,
-        processes: &[Tid],
+        holders: &BTreeMap<u64, (Tid, i32)>,
         volumes: &[PathBuf],
         stays: bool,
     ) -> anyhow::Result<Option<usize>> {
         let Some(socket) = Socket::of(&file)? else { return Ok(None) };
-        let lives = stays && !sockets::paths(&file).any(|path| volumes.iter().any(|it| path.starts_with(it)));
-        let is_own = || fatewire_sys::peer::of(&file).is_ok_and(|it| processes.contains(&Tid(it.pid.as_raw_pid())));
+        let is_unix_connection =
+            matches!(socket, Socket::Connection { family, .. } if family == AddressFamily::UNIX.as_raw());
+        let peer = is_unix_connection.then(|| sockets::peer_inode(inode)).transpose()?.flatten();
+        let own_peer = peer.and_then(|it| holders.get(&it)).map(|(id, fd)| copy(*id, *fd)).transpose()?;
+        // Both ends must go the same way.
+        let mut paths = [&file].into_iter().chain(&own_peer).flat_map(sockets::paths);
+        let lives = stays && !paths.any(|path| volumes.iter().any(|it| path.starts_with(it)));
+        drop(paths);
         match &socket {
             // CRIU keeps a Unix connection whose two ends it has.
-            Socket::Connection { .. } if !lives && is_own() => return Ok(None),
+            Socket::Connection { .. } if !lives && own_peer.is_some() => return Ok(None),
             Socket::Unique(what) if !lives => bail!("it has {what}"),
             _ => {}
         }

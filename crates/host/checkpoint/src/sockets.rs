@@ -87,6 +87,28 @@ pub(crate) fn paths(socket: &OwnedFd) -> impl Iterator<Item = PathBuf> {
     is_unix.then(|| own_file(socket).ok()).flatten().map(|(path, _)| path).into_iter().chain(peer)
 }
 
+/// The inode of the peer of the Unix socket with this one, unless that has been closed or has yet to be accepted.
+pub(crate) fn peer_inode(inode: u64) -> io::Result<Option<u64>> {
+    const SOCK_DIAG_BY_FAMILY: u32 = 20;
+    const IS_REQUEST: u32 = 1 << 16;
+    const SHOW_PEER: u32 = 4;
+    /// The length and the type of the attribute `UNIX_DIAG_PEER`.
+    const PEER: u32 = 8 | 2 << 16;
+    let (inode, family) = (inode.try_into().map_err(io::Error::other)?, AddressFamily::UNIX.as_raw().into());
+    // An `nlmsghdr`, and a `unix_diag_req` for any state and cookie.
+    let request = [40, SOCK_DIAG_BY_FAMILY | IS_REQUEST, 0, 0, family, u32::MAX, inode, SHOW_PEER, u32::MAX, u32::MAX];
+    let kernel =
+        make(AddressFamily::NETLINK.as_raw(), SocketType::RAW.as_raw(), libc::NETLINK_SOCK_DIAG.cast_unsigned())?;
+    rustix::io::write(&kernel, request.map(u32::to_ne_bytes).as_flattened())?;
+    let mut answer = [[0; 4]; 32];
+    rustix::io::read(&kernel, answer.as_flattened_mut())?;
+    match answer.map(u32::from_ne_bytes) {
+        [_, SOCK_DIAG_BY_FAMILY, _, _, _, _, _, _, PEER, peer @ (1..), ..] => Ok(Some(peer.into())),
+        [_, SOCK_DIAG_BY_FAMILY, ..] => Ok(None),
+        _ => Err(io::Error::other("the kernel does not name the peer of one of its Unix sockets")),
+    }
+}
+
 fn make(family: u16, kind: u32, protocol: u32) -> io::Result<OwnedFd> {
     let protocol = protocol.try_into().ok().map(Protocol::from_raw);
     Ok(net::socket_with(AddressFamily::from_raw(family), SocketType::from_raw(kind), SocketFlags::CLOEXEC, protocol)?)
