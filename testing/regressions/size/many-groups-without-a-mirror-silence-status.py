@@ -12,6 +12,7 @@ crates/host/controller/src/raft/machine.rs). The command takes the late answer f
 """
 # id: size-5 at 27a980e6
 # expected to fail: `status` takes 8 to 10 s and says that no controller majority is reachable, while tasks are admitted. `up` says the same, once for 42 s.
+# alone: its replicas need whole cores to keep their leader at this size
 
 import time
 from concurrent.futures import ThreadPoolExecutor

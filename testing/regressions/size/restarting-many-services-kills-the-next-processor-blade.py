@@ -1,22 +1,14 @@
 """When a processor blade dies with many services, starting them again does not get the other processor blades declared dead.
 
 r0-proc0 has 500 services that only sleep, and is killed. r0-proc1 runs one sleeping program of another tenant, and eight ordinary
-busy loops use the host's four cores. The rack starts the services on r0-proc1, which goes silent and is declared dead, so the other
-tenant's program is ended. That shows after about half of the kills, so the two blades take four turns.
+busy loops use the host's four cores. The two blades take four turns.
 CONTROL=1 has the same services and the same kill, but their class does not restart them.
 
 Promises: exactly the domain goes down (promise 7 of docs/promises.md). A busy host does not count as silence where parts may use
 real-time priority (docs/failures.md).
-
-Cause (the thread's stack and profile were sampled; the rest is read): `ServiceRunner::start`
-(crates/host/node/src/processor/service_runner.rs:234) gives every launch its own thread at once, and each calls `Command::spawn` with a
-`pre_exec`, which is a full `fork` of the blade (crates/host/sys/src/exec.rs:41). Hundreds of forks queue for the blade's `mmap` lock,
-each copies the stacks of all those threads, and each write-protects the heap again. The control thread, which sends the heartbeats, waits
-behind them in page faults (`mmap_read_lock_killable`), and in `mmap` for each new thread and control page. The watchdog's boosts walk
-all those threads too.
 """
 # id: size-2 at 27a980e6
-# expected to fail: A dead processor blade's services restart on a sound blade, which is declared dead with other tenants' tasks. Twice every other blade followed. `down` and `up` did the same in 1 of 2 runs.
+# alone: its services take thousands of process ids, and it brings its own load
 
 import os
 import time

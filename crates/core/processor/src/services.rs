@@ -34,6 +34,12 @@ const PAST_MAX: usize = 1 << 16;
 /// An attempt that fails sooner than this is reported as `Ending::FailedEarly`.
 const STEADY: Duration = Duration::from_secs(10);
 
+/// The most attempts that are started at once. Each start forks the blade, which holds up its heartbeats for a moment.
+const STARTS_MAX: usize = 4;
+
+/// An attempt that has not been admitted after this long waits for something else, and no longer counts among those.
+const START_TIME: Duration = Duration::from_millis(500);
+
 /// The statuses with which `fatewire run` says that it could not start its program.
 const UNSTARTED: RangeInclusive<i32> = 125..=127;
 
@@ -286,21 +292,37 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Starts the attempts that are due, reports those that are over, and returns when to call again.
-    pub(crate) fn keep_services(&mut self, now: Time) -> Time {
-        let (Services { attempts, past, over, .. }, mut due) = (&mut self.services, Time::NEVER);
-        attempts.retain(|id, attempt| {
-            // A processor that is shutting down starts no attempts. The controller moves them once it is declared dead.
-            if !attempt.launched && !attempt.withdrawn && self.shutdown.is_none() {
-                if attempt.start_at > now {
-                    due = due.min(attempt.start_at);
-                    return true;
-                }
-                attempt.launched = true;
+    /// Starts a few of the attempts that are due, and returns when to call again.
+    fn launch_attempts(&mut self, now: Time) -> Time {
+        let attempts = &mut self.services.attempts;
+        let starting = attempts.values().filter(|it| it.launched && it.task.is_none() && !it.exited);
+        let mut ends = Vec::from_iter(starting.map(|it| it.start_at + START_TIME).filter(|end| now < *end));
+        let mut waiting = Vec::from_iter(attempts.iter_mut().filter(|(_, it)| !it.launched && !it.withdrawn));
+        // A command waits for a start that follows no failure.
+        waiting.sort_by_key(|(_, it)| (!it.row.backoff.is_zero(), it.start_at));
+        let mut due = Time::NEVER;
+        for (id, attempt) in waiting {
+            if attempt.start_at > now {
+                due = due.min(attempt.start_at);
+            } else if ends.len() >= STARTS_MAX {
+                return ends.into_iter().fold(due, Time::min);
+            } else {
+                (attempt.launched, attempt.start_at) = (true, now);
+                ends.push(now + START_TIME);
                 // A restart must not carry a service past a revocation, or its credentials would outlast it.
                 let generation = self.uplink.view().generation(&attempt.row.tenant).min(attempt.row.launch.generation);
                 self.blocking_jobs.push(BlockingJob::Launch(*id, attempt.row.clone(), generation));
             }
+        }
+        due
+    }
+
+    /// Starts the attempts that are due, reports those that are over, and returns when to call again.
+    pub(crate) fn keep_services(&mut self, now: Time) -> Time {
+        // A processor that is shutting down starts no attempts. The controller moves them once it is declared dead.
+        let due = if self.shutdown.is_none() { self.launch_attempts(now) } else { Time::NEVER };
+        let Services { attempts, past, over, .. } = &mut self.services;
+        attempts.retain(|id, attempt| {
             let verdict = match (attempt.task.filter(|_| !attempt.unstarted), attempt.again) {
                 // If the first attempt cannot start, the command is at fault and is not retried. A later attempt is
                 // retried, because the service has run before and the obstacle may be temporary.
