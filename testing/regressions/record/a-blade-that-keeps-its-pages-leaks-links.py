@@ -1,16 +1,11 @@
 """A part that is declared dead while it runs rejoins by itself (docs/failures.md), however often that happens.
 
-A memory blade that keeps its pages starts afresh in the same process. Each time, it leaves open the links on which it asked the two
-switches whether it might restart, and they keep their ends. So the blade and both switches lose up to two descriptors at each death, for good.
-Here the blade may have 128, so that its end comes within a minute. It then stays `dead` while its process runs.
-
-Cause (read; `ss` shows the links): `Departure::handle` (crates/core/uplink/src/departure.rs:32) forgets an answered link without closing it, and
-`ControlLane::restart` (crates/core/blade/src/control_lane.rs:119-121) drops the `Departure` with its other links. Only `exec` used to close them.
+A memory blade that keeps its pages starts afresh in the same process, so it must close every link of its last incarnation.
+Here it may have 128 descriptors, and dies 150 times.
 
 CONTROL=1 has a blade without pages, which restarts by `exec`.
 """
 # id: record-2 at 27a980e6
-# expected to fail: Each restart in place leaks up to two sockets in a memory blade, and one in each switch. With 128 descriptors it stays dead after about 70 deaths.
 
 import os
 import resource

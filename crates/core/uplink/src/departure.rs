@@ -29,9 +29,17 @@ impl Departure {
     /// Handles `event` if it is on a link to a switch that the blade has dialled, and returns whether it was.
     pub fn handle<M>(&mut self, event: &Event<'_, M>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        let is_own = self.links.extract_if(.., |open| *open == link).count() > 0;
-        self.is_answered |= is_own && matches!(event, Event::Frame(..));
+        let is_own = self.links.contains(&link);
+        match event {
+            Event::Frame(..) => self.is_answered |= is_own,
+            _ => self.links.retain(|open| *open != link),
+        }
         is_own
+    }
+
+    /// Closes its links, for a blade that restarts in the same process.
+    pub fn close<M>(&self, io: &mut impl Io<M>) {
+        self.links.iter().for_each(|link| io.close(*link));
     }
 
     /// Returns the time at which to call again, or `None` when the blade is to restart.
