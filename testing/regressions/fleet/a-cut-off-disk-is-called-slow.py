@@ -1,12 +1,9 @@
 """The host of one of a volume's copies is cut off for 9 s, under a class whose `silence` is 20 s. Its disk and its link are as quick as ever before and after.
 No copy should move. A full network gives the default class the same patience, of up to 16 s. CONTROL=1 cuts it off for 3 s.
 
-Promise: docs/operations.md, "Slow disks", moves a copy that "often keeps requests waiting", and "Balancing" moves nothing "while a part is in doubt".
-Cause (read, and it fits the log): crates/core/switch/src/supervisor/balance/mod.rs:168 judges disks whether or not the rack is `calm`, and disks.rs:50 counts
-one unanswered request as six slow windows. So a silent blade is called slow, volumes in use are copied off it, and for an hour it takes no copy from a slow disk.
+Promise: docs/operations.md, "Slow disks", moves only a copy that keeps answering much later than its mirror.
 """
 # id: fleet-3 at 27a980e6
-# expected to fail: A storage blade that is cut off is called "much slower", and volumes move off it.
 
 import threading
 import time

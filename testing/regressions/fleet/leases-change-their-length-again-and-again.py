@@ -2,11 +2,8 @@
 for 3 s on end, so once the switch has changed to long leases it must keep them. CONTROL=1 has no delay.
 
 Promise: docs/failures.md, "After 3 s of timely renewals it changes back". Each change is a commit and an event, of which a rack remembers 2,048.
-Cause (read): in crates/core/switch/src/supervisor/failover/lease_length.rs:73 a late grant does not end the run of timely ones, so only `is_uneven` keeps the
-long leases. lease.rs:277 makes that false whenever the queue is draining, and one such turn sets `given_up` for good.
 """
 # id: fleet-5 at 27a980e6
-# expected to fail: The switch changed its lease's length 27 times in 73 s, some 40 ms apart. Each is a commit and an event.
 
 import itertools
 import random

@@ -1,12 +1,9 @@
 """Three memory blades have a host each, and equal links of 200 Mbit/s. Two regions are written as fast as the links allow. One blade has a copy of both, so its
 link is the first to fill. Nothing is wrong with it, so it must not be called slow and emptied. CONTROL=1 writes only one region.
 
-Promise: docs/failures.md, "A slow link", and docs/operations.md, "Slow memory blades", which is meant for a blade at fault and excuses a queue of pages.
-Cause (read, and it fits the log): crates/core/switch/src/supervisor/detector/slowness.rs:201 excuses a blade that is alone on its host by three times the delay of the
-other hosts' blades, or 10 ms. But a queue forms only at the fullest link, so those have none. The switch does not look at how much it has itself queued for that blade.
+Promise: docs/failures.md, "A slow link", and docs/operations.md, "Slow memory blades", which is meant for a blade at fault.
 """
 # id: fleet-4 at 27a980e6
-# expected to fail: The rack's own load makes it call a sound memory blade slow within 2 s, and start to move its copies.
 
 import time
 

@@ -1,17 +1,12 @@
 """The standby takes over within 0.5 s from a switch that processor blades cannot dial or get pages from (docs/failures.md, "When the
 standby takes over").
 
-The active switch's host begins to drop new incoming connections, or with MODE=mtu large packets. If that host also has a memory or
-storage blade, as every host of packaging/topology.toml does, the takeover comes only after about 1.3 s.
-
-Cause (read, and confirmed by the control): the active switch gives way only once the standby has ended its trial of *every* part
-(crates/core/switch/src/supervisor/detector/judge.rs:89-90). Its trial of the blade behind the same fault fails only by running out, and a
-blade has 1 s for that (detector/trials.rs).
+The active switch's host begins to drop new incoming connections, or with MODE=mtu large packets. That host also has a memory
+blade, whose trial by the standby fails only after a second.
 
 CONTROL=1 has no blade on the switches' hosts.
 """
 # id: record-3 at 27a980e6
-# expected to fail: The takeover from a switch that cannot be dialled, or loses large packets, takes 1.3 to 1.5 s, against 0.5.
 # variants: MODE=mtu
 # timing: it measures a takeover
 

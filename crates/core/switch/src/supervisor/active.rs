@@ -285,6 +285,8 @@ impl ActiveRole {
                 if report.rebuilding.is_empty() && !view.fabric.is_set() {
                     base.watch.slowness.lanes_answered(now, &report.round_trips);
                 }
+                let earlier = self.reports.get(&pipeline).map_or(&[][..], |it| &it.blade_operations);
+                base.watch.slowness.count(earlier, &report.blade_operations);
                 self.reports.insert(pipeline, *report);
             }
             Message::Looked(pipeline) => base.lanes.looked(pipeline),

@@ -42,6 +42,11 @@ impl Disks {
         }
     }
 
+    /// Leaves out of this window the groups that have a copy on a silent blade. Its waits say nothing of its speed.
+    pub fn overlook(&mut self, is_silent: impl Fn(PartId) -> bool) {
+        self.window.retain(|_, lags| !lags.keys().any(|it| is_silent(it.part)));
+    }
+
     /// Ends a window of the given `length`, updates the scores, and returns the copies that are due to move.
     fn judge(&mut self, length: Duration) -> Vec<(GroupId, Incarnation)> {
         for (group, lags) in std::mem::take(&mut self.window) {

@@ -164,6 +164,7 @@ impl Balancer {
             tracing::info!(?request, "asking to move a region away from busy neighbours");
             base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, request });
         }
+        self.disks.overlook(|part| base.watch.is_silent(part));
         let has_slow_link = |part| base.watch.has_slow_link(part);
         for request in self.disks.choose(now, self.settings.window, base.uplink.view(), has_slow_link) {
             tracing::warn!(?request, "asking to move a volume's copy off a slow disk or link");

@@ -3,7 +3,7 @@
 //! A takeover kills no task, so it comes before any death that it would prevent. The active switch gives way when
 //!
 //! 1. the standby would [lose less](super::loss),
-//! 2. the standby has finished the trials that were asked of it, and
+//! 2. the standby has finished the trials that were asked of it, or those that are left cannot change that, and
 //! 3. some part that the standby reaches is *due*: this switch has failed to reach it for too long to put that down to chance.
 //!
 //! Only the active switch's links carry pages, so on a full network the standby looks better whichever switch it is. While
@@ -48,6 +48,8 @@ pub struct Judge {
     own: Misses,
     /// Until when the last ranking stands, and whether the standby won it.
     ranked: (Time, bool),
+    /// The same, if the standby failed the trials that it has yet to end.
+    ranked_at_worst: (Time, bool),
     /// Since when the standby has been better, and since when its trials have all ended too.
     better_since: Option<Time>,
     proven_since: Option<Time>,
@@ -87,9 +89,13 @@ impl Judge {
         let is_lost = |row: &Row| if table.is_unheard(row) { row.standby.is_some() } else { is_starved(row) };
         self.wants_trials = table.served().any(|row| is_slowing(row) || self.patience.is_none() && is_lost(row));
 
-        let is_better = self.is_standby_better(table, harm);
-        let is_tried = |row: &Row| row.standby != Some(Proof::Untried);
-        let is_proven = is_better && (!self.wants_trials || table.served().all(is_tried));
+        let is_better = self.is_standby_better(table, Proof::Untried, &harm);
+        // A fault of this switch's host also keeps the standby from the parts there, and their trials end only by running out.
+        let is_near_and_well = |row: &Row| row.host == table.host && !is_slowing(row) && !is_lost(row);
+        let untried = || table.served().filter(|row| self.wants_trials && row.standby == Some(Proof::Untried));
+        let (is_tried, may_end_early) = (untried().next().is_none(), untried().all(is_near_and_well));
+        let is_proven = is_better
+            && (is_tried || may_end_early && self.is_standby_better(table, Proof::Failed(Lack::Pages), &harm));
         self.better_since = is_better.then(|| self.better_since.unwrap_or(table.clock));
         self.proven_since = is_proven.then(|| self.proven_since.unwrap_or(table.clock));
         let can_serve = matches!(table.standby, Standby::Known { can_serve: true, .. });
@@ -112,14 +118,15 @@ impl Judge {
         }
     }
 
-    fn is_standby_better(&mut self, table: &Table, harm: impl Fn(&Parts) -> Harm) -> bool {
+    fn is_standby_better(&mut self, table: &Table, untried: Proof, harm: impl Fn(&Parts) -> Harm) -> bool {
         let Standby::Known { host, .. } = table.standby else { return false };
-        let standby = Misses::of_standby(table, host);
+        let standby = Misses::of_standby(table, host, untried);
+        let ranked = if untried == Proof::Untried { &mut self.ranked } else { &mut self.ranked_at_worst };
         standby.plainly_beats(&self.own).unwrap_or_else(|| {
-            if self.ranked.0 <= table.clock {
-                self.ranked = (table.clock + RANKING_LASTS, standby.beats(&self.own, harm));
+            if ranked.0 <= table.clock {
+                *ranked = (table.clock + RANKING_LASTS, standby.beats(&self.own, harm));
             }
-            self.ranked.1
+            ranked.1
         })
     }
 

@@ -1,6 +1,6 @@
 //! Ranks the two switches by what each would lose. The order is strict, so they cannot keep replacing each other.
 
-use super::table::{Parts, Table};
+use super::table::{Parts, Row, Table};
 use fatewire_wire::domain::{Domain, Seeds, Verdict};
 use fatewire_wire::switch::{Lack, Proof};
 use fatewire_wire::view::{PartKind, View};
@@ -64,17 +64,18 @@ impl Misses {
         misses.complete(table, table.host, table.served().map(|row| row.proof))
     }
 
-    /// A trial that has yet to end counts as passed.
-    pub fn of_standby(table: &Table, host: IpAddr) -> Self {
+    /// A trial that has yet to end counts as having ended with `untried`.
+    pub fn of_standby(table: &Table, host: IpAddr, untried: Proof) -> Self {
+        let proof = |row: &Row| row.standby.map(|it| if it == Proof::Untried { untried } else { it });
         let mut misses = Self::default();
         for row in table.served() {
-            match row.standby {
+            match proof(row) {
                 Some(Proof::Untried | Proof::Passed) => {}
                 Some(Proof::Failed(_)) if !row.is_blade() => _ = misses.all.insert(row.part),
                 Some(Proof::Failed(_)) | None => _ = misses.doomed.insert(row.part),
             }
         }
-        misses.complete(table, host, table.served().map(|row| row.standby.unwrap_or_default()))
+        misses.complete(table, host, table.served().map(|row| proof(row).unwrap_or_default()))
     }
 
     fn complete(mut self, table: &Table, host: IpAddr, proofs: impl Iterator<Item = Proof> + Clone) -> Self {

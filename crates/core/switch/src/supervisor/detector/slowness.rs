@@ -7,13 +7,15 @@
 //! nor a host that delays everybody, makes one slow.
 //!
 //! While pages flow, a heartbeat to another host may wait behind them. The other blades of that host measure that queue. Without one,
-//! the blades on other hosts measure the part of it that is at the switch.
+//! the blades on other hosts measure the part of it that is at the switch. The rest forms only at the fullest link, so it
+//! excuses a blade that has much more to carry than any of those.
 //!
 //! A blade can also be slow with pages alone. Each pipeline pings the data lanes that it uses, all at once and behind their pages. Those
 //! lanes get the same writes, and on one host they share a core, so they are compared only with each other.
 
+use crate::pipeline::ROUND;
 use fatewire_wire::view::{PartKind, View};
-use fatewire_wire::{Incarnation, Time, Timing};
+use fatewire_wire::{Incarnation, PartId, Time, Timing};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -41,7 +43,7 @@ const LANE_MARGIN: Duration = Duration::from_millis(2);
 
 /// A blade is slow once all of its lanes have lagged at every ping for this long, with no longer gap between the pings.
 const LAGGING_MIN: Duration = Duration::from_secs(3);
-const PING_GAP_MAX: Duration = crate::pipeline::ROUND.saturating_mul(2);
+const PING_GAP_MAX: Duration = ROUND.saturating_mul(2);
 
 /// For how long a slow blade must be above suspicion. That doubles with each relapse.
 const PROBATION: Duration = Duration::from_secs(10);
@@ -65,6 +67,8 @@ struct Blade {
     answered_at: Time,
     suspected_at: Time,
     lagging: Option<Lagging>,
+    /// The operations that it has been sent, of which each [`ROUND`] forgets half.
+    operations: u64,
     is_slow: bool,
     recoveries: u32,
 }
@@ -88,9 +92,10 @@ pub enum Load {
 }
 
 impl Load {
-    /// The delay that it may cause on a link which no other blade measures. A rebuild aims to fill its target's.
-    fn unmeasured_queueing(self) -> Duration {
-        Duration::from_millis(if self == Self::Rebuild { 1000 } else { 10 })
+    /// The delay that it may cause on a link which no other blade measures. A rebuild aims to fill its target's, and requests
+    /// may fill the busiest.
+    fn unmeasured_queueing(self, is_busiest: bool) -> Duration {
+        Duration::from_millis(if self == Self::Rebuild || is_busiest { 1000 } else { 10 })
     }
 }
 
@@ -115,6 +120,7 @@ pub struct Slowness {
     here: Option<IpAddr>,
     probing_until: Time,
     judge_at: Time,
+    halve_at: Time,
 }
 
 impl Slowness {
@@ -127,6 +133,14 @@ impl Slowness {
         spanned.take(most).for_each(|_| blade.samples.push_front(round_trip));
         blade.samples.truncate(VERDICT_SAMPLES);
         (blade.quickest, blade.answered_at) = (blade.quickest.min(round_trip), now);
+    }
+
+    /// Takes a pipeline's count of operations for each blade, and the `earlier` one. Both are in order.
+    pub fn count(&mut self, earlier: &[(PartId, u64)], latest: &[(PartId, u64)]) {
+        for (id, blade) in &mut self.blades {
+            let of = |all: &[(PartId, u64)]| all.binary_search_by_key(&id.part, |it| it.0).map_or(0, |at| all[at].1);
+            blade.operations += of(latest).saturating_sub(of(earlier));
+        }
     }
 
     /// Records the round trips of one pipeline's pings.
@@ -173,6 +187,7 @@ impl Slowness {
             answered_at: now,
             suspected_at: now,
             lagging: None,
+            operations: 0,
             is_slow,
             recoveries: 0,
         });
@@ -195,10 +210,11 @@ impl Slowness {
         let usual = *delays.get(delays.len().saturating_sub(1) / 2)?;
         let distant =
             || self.blades.iter().filter(|(other, it)| **other != id && excuses.may_queue(it)).map(|(_, it)| it);
+        let is_busiest = distant().all(|it| it.operations + it.operations / 4 < blade.operations);
         let queueing = match distant().filter(|it| it.host == blade.host).filter_map(delay).min() {
             _ if !excuses.may_queue(blade) => Duration::ZERO,
             Some(shown) => shown * SLOWER,
-            None => (distant().filter_map(delay).max()? * SLOWER).max(excuses.load.unmeasured_queueing()),
+            None => (distant().filter_map(delay).max()? * SLOWER).max(excuses.load.unmeasured_queueing(is_busiest)),
         };
         let distance = self.distance(blade.host);
         let lag = own.saturating_sub(distance);
@@ -217,6 +233,10 @@ impl Slowness {
             return None;
         }
         self.here = Some(here);
+        if self.halve_at <= now {
+            self.halve_at = now + ROUND;
+            self.blades.values_mut().for_each(|it| it.operations /= 2);
+        }
         // A standby judges nobody, so probations begin anew with its promotion.
         if self.judge_at == Time::default() {
             self.blades.values_mut().for_each(|it| it.suspected_at = now);
@@ -261,7 +281,7 @@ impl Slowness {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fatewire_wire::{Epoch, PartId};
+    use fatewire_wire::Epoch;
     use rand::prelude::*;
 
     /// Plays ten minutes with a blade on each of `hosts`, and the switch on host 0. `micros` gives a blade's round trip at
@@ -315,7 +335,7 @@ mod tests {
             let (quick, host) = (Duration::from_micros(100), |it| [10, 0, 0, it].into());
             blades.iter().zip(hosts).for_each(|(id, it)| slowness.follow_blade(Time(0), *id, host(it), false));
             (1..100).any(|round| {
-                let now = Time(0) + crate::pipeline::ROUND * round;
+                let now = Time(0) + ROUND * round;
                 blades.iter().for_each(|id| slowness.answered(now + quick, *id, now));
                 let late = quick * if lags(round) { 50 } else { 1 };
                 slowness.lanes_answered(now, &[(blades[0], quick), (blades[1], late)]);

@@ -76,6 +76,7 @@ impl LeaseLength {
             self.late = Run::default();
         } else {
             self.late.extend(now);
+            self.timely = Run::default();
         }
     }
 
@@ -108,11 +109,27 @@ impl LeaseLength {
             }
             self.given_up == Some(active.lease_changes) && self.long_until <= now
         } else {
+            // Only the grants under long leases count towards giving those up.
+            self.timely = Run::default();
             self.late.length(now) >= lengthen_after(base.timing) || is_uneven
         };
         if is_due && self.in_flight.is_none() {
             let command = Command::ChangeLeaseLength { switch: active.epoch, changes: active.lease_changes };
             self.in_flight = Some(base.uplink.propose(now, command));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_grant_ends_the_run_of_timely_ones() {
+        let (mut length, step) = (LeaseLength::default(), Duration::from_millis(10));
+        for count in 100..1000 {
+            length.granted(Time(0) + step * count, count % 100 != 0);
+            assert!(length.timely.length(Time(0) + step * count) < step * 100);
         }
     }
 }
