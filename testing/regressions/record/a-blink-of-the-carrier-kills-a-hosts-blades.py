@@ -1,23 +1,17 @@
 """Cuts shorter than about 0.7 of `silence` kill nothing, and a cut costs its own length and little more (docs/failures.md, "A flapping
-host" and "A stuck connection").
+host").
 
-A host's cable loses its carrier for 0.3 s, as when a port resets. Writes then stall for over a second, and the host's blades and
-tasks are often declared dead. The project's other scripts cut a host without its noticing, which does not do this.
+A host's cable loses its carrier for 0.3 s, as when a port resets. By default Linux then forgets its neighbours, and asks for them
+again only after a second.
 
-Cause (proven by MODE=keep and MODE=retry): Linux empties the neighbour table when the carrier goes. The rack's next packet asks
-for the address during the cut, and the kernel asks again only after `retrans_time_ms`, which is 1 s. Until then nothing leaves the host,
-not the probes of crates/host/net/src/revival/probes.rs either. That is the whole default `silence`. Neither `up`, `doctor` nor the manual knows of it.
-
-CONTROL=1 cuts the host off as long, but keeps the carrier. MODE=keep sets `arp_evict_nocarrier` to 0, and MODE=retry sets
-`retrans_time_ms` to 50. All three hold.
+CONTROL=1 cuts the host off as long, but keeps the carrier.
 """
 # id: record-4 at 27a980e6
-# expected to fail: A carrier loss of 0.3 s stalls writes for 1 s, and kills the host's blades and tasks.
 # timing: a stall on crowded cores looks like a longer cut
 
 import time
 
-from harness import CONTROL, MODE, SpreadRack, inside, main, sh, until
+from harness import CONTROL, SpreadRack, inside, main, sh, until
 from harness.disks import connect, write
 from harness.namespaces import is_healthy
 
@@ -28,13 +22,10 @@ SHARES = {
 }
 CUT_SECONDS, CUTS = 0.3, 8
 STEPS = ("nomaster", "master hub") if CONTROL else ("down", "up")
-SETTINGS = {"keep": ("conf/wire/arp_evict_nocarrier", 0), "retry": ("neigh/wire/retrans_time_ms", 50)}
 
 
 def test():
     with SpreadRack(SHARES) as rack:
-        if MODE in SETTINGS:
-            sh(*inside("c", "sh", "-c", "echo {1} > /proc/sys/net/ipv4/{0}".format(*SETTINGS[MODE])))
         rack("region", "create", "r", "--size", "1MiB", "--on", "a-r0-mem0,c-r0-mem0")
         deaths, stalls = [], []
         for cut in range(CUTS):

@@ -47,6 +47,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 
     log::start(config.folder.log(&part.name)).context("cannot start the log")?;
     tracing::info!(part = part.name, pid = std::process::id(), version = env!("CARGO_PKG_VERSION"), "starting");
+    if !part.advertise.is_loopback()
+        && let Err(error) = fatewire_sys::tcp::keep_neighbours(part.advertise)
+    {
+        tracing::info!(%error, "cannot make the interface keep its neighbours while it has no carrier");
+    }
     let exit = serve(&config, part, args.take_over);
     if let Ok(Exit::Fenced) = exit {
         tracing::warn!(part = part.name, "declared dead; starting afresh");

@@ -1,6 +1,7 @@
-//! TCP options that no library wraps yet.
+//! Options of TCP and of its interfaces that no library wraps yet.
 
 use std::mem::offset_of;
+use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
@@ -13,6 +14,22 @@ pub fn bound_back_off(socket: impl AsFd, least: Duration, most: Duration) {
         // SAFETY: the call only reads the four bytes of `value`.
         unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, name, (&raw const value).cast(), 4) };
     }
+}
+
+/// Has the interface with this `address` keep its neighbours' addresses while it has no carrier. Linux would otherwise ask for them
+/// during the cut, and send nothing until it asks again a second later. It takes root.
+pub fn keep_neighbours(address: IpAddr) -> std::io::Result<()> {
+    let (family, setting) = if address.is_ipv4() { ("ipv4", "arp") } else { ("ipv6", "ndisc") };
+    let has_it = |it: &nix::sys::socket::SockaddrStorage| {
+        it.as_sockaddr_in().is_some_and(|it| it.ip() == address)
+            || it.as_sockaddr_in6().is_some_and(|it| it.ip() == address)
+    };
+    for interface in nix::ifaddrs::getifaddrs()?.filter(|it| it.address.as_ref().is_some_and(has_it)) {
+        // An alias has its interface's name, a colon and a label.
+        let name = interface.interface_name.split(':').next().unwrap_or_default();
+        std::fs::write(format!("/proc/sys/net/{family}/conf/{name}/{setting}_evict_nocarrier"), "0")?;
+    }
+    Ok(())
 }
 
 /// How long ago the peer's last segment arrived, with data or without.
