@@ -1,19 +1,13 @@
 """`restart` refuses a controller replica that the majority cannot spare (docs/cluster.md, O6). One bad disk does not stop the
 controller: "Commits wait for a majority's disks" (docs/controller.md), and service resumes by itself (promise 10).
 
-The disk of the controller's leader hangs. Commands go on through the two followers' disks, and `status` says `healthy`. The operator
-restarts a follower, whose disk is an ordinary spinning one (10 ms). `restart` allows it. If the leader finds the follower's port closed
-meanwhile, it takes its vote away. Each commit then needs the hung disk, and so does giving the vote back. The follower returns at once,
-but no command commits for as long as the disk hangs. The restart is repeated up to twelve times. A memory blade's crash then stops every write to its regions.
+The disk of the controller's leader hangs, and commands go on through the two followers' disks. The operator restarts a follower, whose
+disk takes 10 ms, up to twelve times. The leader must not take that follower's vote away, since each commit would then need the hung disk.
 
-Cause (read): `check_replica` (crates/fatewire/src/launch/spare.rs:123) asks whether the others have *applied* a command, which a leader
-does once its followers have stored it. A leader that cannot store anything keeps leading, and starts the change of voters
-(crates/host/controller/src/raft/group/membership.rs:51 takes its own disk on trust).
-
-CONTROL=1 leaves the leader's disk sound. MODE=crash kills and starts the follower, on a quick disk, with the same result.
+CONTROL=1 leaves the leader's disk sound. MODE=crash kills and starts the follower, on a quick disk.
 """
 # id: disk-5 at 27a980e6
-# expected to fail: No command commits, and a blade's crash then stalls writes, though two sound replicas run.
+# variants: MODE=crash
 
 import time
 

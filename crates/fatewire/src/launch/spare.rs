@@ -131,7 +131,7 @@ pub fn others_suffice(config: &Config, reports: &Reports, name: &str, counts: im
     })
 }
 
-/// A replica that was cut off a moment ago still says that it has caught up, so each must apply a new command. That
+/// A replica that was cut off a moment ago still says that it has caught up, so each must store and apply a new command. That
 /// command drains the replica `name`, if it is not drained yet.
 fn check_replica(session: &mut Session, name: &str) -> anyhow::Result<()> {
     let config = session.config.clone();
@@ -144,7 +144,7 @@ fn check_replica(session: &mut Session, name: &str) -> anyhow::Result<()> {
     let latest = |rack: RackId| {
         committed.values().flatten().flat_map(|it| &it.racks).filter(|it| it.rack == rack).map(|it| it.applied).max()
     };
-    let is_current = |it: &RackReport| it.caught_up && Some(it.applied) >= latest(it.rack);
+    let is_current = |it: &RackReport| it.caught_up && Some(it.applied.min(it.stored)) >= latest(it.rack);
     let look = || {
         Ok((!others_suffice(&config, &session.client.reports(), name, is_current))
             .then(|| "the other replicas lag".into()))

@@ -135,6 +135,8 @@ pub struct RackReport {
     pub term: u64,
     /// The number of log entries that the replica has applied.
     pub applied: u64,
+    /// The number of log entries that are on its disk.
+    pub stored: u64,
     /// The number of log entries that the replica has replaced with a snapshot.
     pub compacted: u64,
     /// The time on the host's monotonic clock at which the replica last applied a declaration that failed a task. It is

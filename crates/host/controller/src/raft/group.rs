@@ -418,7 +418,7 @@ impl Group {
         let voters = self.raft().map(|raft| raft.metrics().borrow_watched().membership_config.clone());
         let voters = voters.map(|it| it.membership().get_joint_config().clone()).unwrap_or_default();
         let left_out = voters::left_out(&voters, self.peers.count()).next();
-        let image = self.log.image();
+        let (stored, image) = (self.log.stored(), self.log.image());
         RackReport {
             rack: self.rack,
             recovering: self.raft.get().is_none(),
@@ -427,6 +427,7 @@ impl Group {
             leads: leading.is_ok(),
             term: image.vote.map_or(0, |vote| vote.leader_id().term),
             applied,
+            stored,
             compacted: image.purged.next_index(),
             declared_at: self.reader.declared_at(),
             trouble: leading.err().and_then(NotLeader::into_trouble),

@@ -10,7 +10,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
@@ -95,6 +95,8 @@ pub struct Log {
     image: Arc<Mutex<Image>>,
     /// The bytes of entries that were written since [`Log::take_growth`] last returned true.
     growth: Arc<AtomicUsize>,
+    /// The first index of each append that is not durable yet, oldest first.
+    unflushed: Arc<Mutex<VecDeque<u64>>>,
 }
 
 impl Log {
@@ -108,7 +110,19 @@ impl Log {
             purged: disk.read(rack, RecordKind::Purged)?.pop().flatten(),
             entries: entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect(),
         };
-        Ok(Self { rack, disk: disk.clone(), image: Arc::new(Mutex::new(image)), growth: Arc::default() })
+        let image = Arc::new(Mutex::new(image));
+        Ok(Self { rack, disk: disk.clone(), image, growth: Arc::default(), unflushed: Arc::default() })
+    }
+
+    /// The number of entries that are durable.
+    pub fn stored(&self) -> u64 {
+        let all = self.image().last().next_index();
+        self.unflushed.lock().iter().copied().fold(all, u64::min)
+    }
+
+    /// Returns once the disk has stored a write, which shows that it works.
+    pub async fn try_disk(&self) -> io::Result<()> {
+        self.write(Vec::new()).await
     }
 
     /// The log as it is now, including writes that are not durable yet.
@@ -209,13 +223,19 @@ impl RaftLogStorage<Types> for Log {
 
     async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()> {
         let mut image = self.image();
-        let mut edits = Vec::new();
+        let (mut edits, mut first) = (Vec::new(), u64::MAX);
         for entry in entries {
+            first = first.min(entry.log_id.index);
             edits.push(Edit::entry(&entry));
             image.entries.insert(entry.log_id.index, entry);
         }
         self.count(&edits);
-        self.disk.write(self.rack, edits, |result| flushed.io_completed(result));
+        let unflushed = self.unflushed.clone();
+        unflushed.lock().push_back(first);
+        self.disk.write(self.rack, edits, move |result| {
+            unflushed.lock().pop_front();
+            flushed.io_completed(result);
+        });
         Ok(())
     }
 

@@ -30,8 +30,19 @@ fn mock(number: u64, behaviour: Behaviour, credentials: &Credentials, listener: 
     driver.listen(listener).unwrap();
     let (leads, declared_at, without_vote, trouble) = (number == 0, Time(0), None, None);
     let (rack, recovering, caught_up, term, applied, compacted) = (RACK, false, true, 1, 9 - number, 0);
-    let mine =
-        RackReport { rack, recovering, caught_up, without_vote, leads, term, applied, compacted, declared_at, trouble };
+    let mine = RackReport {
+        rack,
+        recovering,
+        caught_up,
+        without_vote,
+        leads,
+        term,
+        applied,
+        stored: applied,
+        compacted,
+        declared_at,
+        trouble,
+    };
     let report = Report {
         pid: 1,
         data_dir: String::new(),

@@ -22,7 +22,10 @@ impl Group {
         let Ok(changing) = self.changing_voters.clone().try_lock_owned() else { return };
         let (group, raft) = (self.clone(), raft.clone());
         tokio::spawn(async move {
-            while let Some((next, unchanged)) = group.next_voters(&raft) {
+            // A leader commits without its own disk while three replicas vote. A change needs that disk, and so does every
+            // later entry.
+            let has_disk = group.log.try_disk().await.is_ok();
+            while has_disk && let Some((next, unchanged)) = group.next_voters(&raft) {
                 let membership = Membership::new_with_defaults(next.clone(), 0..group.peers.count());
                 if raft.append_membership(membership, EntryPayload::Blank, [unchanged]).await.is_err() {
                     break;
