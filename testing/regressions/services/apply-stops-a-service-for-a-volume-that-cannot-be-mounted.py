@@ -2,14 +2,10 @@
 
 Promise: "A file with a mistake changes nothing" (docs/apply.md).
 
-To go back to a snapshot, the file names it in `volumes`, though only a clone of one can be mounted. `apply`
-stops the service, which then stays down. In MODE=exported the file names a volume that an export has.
-
-Cause (read): `Present::problems` (crates/fatewire/src/apply/check.rs) asks only whether the volume exists, and `next_place`
-(crates/core/control-state/src/services/turns.rs) does not look at declared volumes.
+To go back to a snapshot, the file names it in `volumes`, though only a clone of one can be mounted. In MODE=exported the file names a
+volume that an export has.
 
 CONTROL=1 names a clone that nothing uses."""
-# expected to fail: `apply` stops a sound service if its file names a snapshot, or a volume that another task has, in `volumes`.
 # variants: MODE=exported
 
 from harness import CONTROL, MODE, Rack, main, say, wait

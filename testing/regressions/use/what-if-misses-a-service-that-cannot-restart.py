@@ -1,19 +1,12 @@
 # variants: MODE=three MODE=drained
 """After the loss of a host, a service either starts again or was called `stranded` by `what-if`. CONTROL=1 has two replicas and no drain.
 
-The rack is that of docs/first-rack.md, and the service's class has `replicas = 3`. `what-if` strands nothing. After the loss each start
-fails with "class svc needs 3 memory blades, and the rack has 2 in use", so the safer class is the one that stays down.
+The rack is that of docs/first-rack.md, and the service's class has `replicas = 3`, so its next start would lack a memory blade.
 With MODE=drained the class has the usual two replicas, and another host has been drained for maintenance, though it still runs.
 
-Promise: docs/operations.md, `what-if` lists as `stranded` the "services among those tasks that could not restart". docs/services.md says
-that such a class "starts a detached task again when it fails", and names no such condition.
-
-Cause (read): crates/core/control-state/src/services/forecast.rs:61-100 never compares the class's copies with the memory blades that would
-be left, which crates/core/control-state/src/place.rs:393 demands of a new private region.
+Promise: docs/operations.md, `what-if` lists as `stranded` the "services among those tasks that could not restart".
 """
 # id: use-4 at 27a980e6
-# expected to fail: A service stays down after a host's loss, though two hosts run and `what-if` stranded nothing.
-# loss: wrong answer
 
 from harness import CONTROL, MODE, SpreadRack, main, need, say, wait
 

@@ -44,6 +44,9 @@ impl Rack {
             Query::SharedUser { tenant, host, uid } => {
                 Answer::SharedUser(self.check_own_user(&tenant, &host, uid).err().filter(|_| may_see(asker, &tenant)))
             }
+            Query::Start { tenant, workload } => {
+                Answer::Start(self.check_start(&tenant, &workload).err().filter(|_| may_see(asker, &tenant)))
+            }
             Query::Rules => Answer::Rules(self.rules(asker)),
             Query::Inventory => Answer::Inventory(self.inventory(asker)),
             Query::Revocations if *asker == Identity::Operator => Answer::Revocations(self.view().generations.clone()),

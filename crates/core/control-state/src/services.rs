@@ -9,6 +9,7 @@ mod down;
 mod forecast;
 mod hosts;
 mod sealing;
+mod starts;
 mod turns;
 
 use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};

@@ -57,9 +57,9 @@ impl Present {
                 found.push(problem(name, "a task that no file started has this name", "stop it, or rename this one"));
             }
             for volume in service.volumes.keys() {
-                if !file.volume.contains_key(volume)
-                    && !self.status.volumes.iter().any(|it| it.name == *volume.get_ref())
-                {
+                let present = self.status.volumes.iter().find(|it| it.name == *volume.get_ref());
+                let size = file.volume.get(volume).map(|it| it.size).or(present.map(|it| it.bytes));
+                if size.is_none() {
                     found.push(problem(
                         volume,
                         "there is no such volume",
@@ -67,7 +67,7 @@ impl Present {
                     ));
                 } else if !mounted.insert(volume) {
                     found.push(problem(volume, "another service mounts this volume", "give each its own"));
-                } else if file.volume.get(volume).is_some_and(|it| it.size < VOLUME_BYTES_MIN) {
+                } else if size < Some(VOLUME_BYTES_MIN) {
                     let fix = format!("give it {} or more", show_size(VOLUME_BYTES_MIN));
                     found.push(problem(volume, "this volume is too small for a file system", fix));
                 }

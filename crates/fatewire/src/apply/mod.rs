@@ -87,18 +87,19 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
     let mut applier =
         Applier { global, session, rack, dry_run, changes: Vec::new(), stopped: Vec::new(), matched: Vec::new() };
     let mut apply = || {
+        let (services, mut waiting) = (file.services(), VecDeque::new());
+        for (place, (name, service)) in (0..).zip(&services) {
+            let name = name.get_ref();
+            let launch = service.launch(home, place, file.rivals(name), &secret)?;
+            applier.check_ahead(name, &launch, &present)?;
+            waiting.push_back((name.clone(), launch));
+        }
         applier.match_volumes(&file, &present)?;
         // A service that has been renamed must give up its port and its volumes first.
-        let services = file.services();
         for gone in
             present.services.iter().rev().filter(|it| services.iter().all(|(name, _)| *name.get_ref() != it.name))
         {
             applier.stop(&gone.name, None)?;
-        }
-        let mut waiting = VecDeque::new();
-        for (place, (name, service)) in (0..).zip(services) {
-            let name = name.get_ref();
-            waiting.push_back((name.clone(), service.launch(home, place, file.rivals(name), &secret)?));
         }
         while let Some((name, launch)) = waiting.pop_front() {
             applier.match_in_order(&name, launch, &mut waiting)?;
@@ -140,6 +141,29 @@ impl Applier {
             let _ = self.global.print(&(), || format!("{action} {kind} {name}"));
         }
         if self.dry_run { Ok(()) } else { make(self).with_context(|| format!("cannot {action} {name}")) }
+    }
+
+    /// Fails if the file would start a service that the rack could not admit. Nothing has been changed by then.
+    fn check_ahead(&mut self, name: &str, launch: &Launch, present: &Present) -> anyhow::Result<()> {
+        let Err(why) = self.check_start(name, launch) else { return Ok(()) };
+        match present.services.iter().find(|it| it.name == name) {
+            Some(old) if old.task.is_none() => Ok(()),
+            Some(old) if pace::difference(&mut self.session, self.rack, old, launch)? != Difference::Program => Ok(()),
+            _ => Err(why),
+        }
+    }
+
+    fn check_start(&mut self, name: &str, launch: &Launch) -> anyhow::Result<()> {
+        let mut workload = Box::new(launch.workload.clone());
+        // Arguments may be secret, and the answer does not depend on them.
+        if let Workload::Run(_, program) = &mut *workload {
+            (program.command, program.declared) = Default::default();
+        }
+        match self.session.client.query_majority(self.rack, Query::Start { tenant: self.session.tenant(), workload })? {
+            Answer::Start(None) => Ok(()),
+            Answer::Start(Some(why)) => bail!("{name} could not start, so it is left as it is: {why}"),
+            _ => bail!("the controller gave an unexpected answer"),
+        }
     }
 
     fn match_volumes(&mut self, file: &TenantFile, present: &Present) -> anyhow::Result<()> {
@@ -288,6 +312,9 @@ impl Applier {
             // One that never gets ready may need this very change.
             for moved in own.iter().filter(|it| it.is_moved && it.id != old.id) {
                 drop(pace::await_state(&mut self.session, self.rack, moved, 0, Want::Ready));
+            }
+            if old.task.is_some() && !is_amendment {
+                self.check_start(name, launch)?;
             }
             match self.submit(
                 name,

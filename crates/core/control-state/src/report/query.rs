@@ -49,6 +49,8 @@ pub enum Query {
     Capacity,
     /// Asks for the status that [`Listing::Named`] describes.
     Named(String),
+    /// Asks why a file of `tenant` could not start `workload` now, on any processor blade.
+    Start { tenant: String, workload: Box<service::Workload> },
 }
 
 /// What a status lists besides the parts. A `bool` says whether it lists the tasks.
@@ -106,6 +108,7 @@ pub enum Answer {
     SharedUser(Option<fatewire_wire::command::Refusal>),
     Trials(Result<Vec<processor::Trial>, command::Refusal>),
     Capacity(crate::capacity::Capacity),
+    Start(Option<command::Refusal>),
 }
 
 /// A service that a tenant's file has declared.

@@ -75,9 +75,7 @@ impl<'a> Aftermath<'a> {
             &|part| rack.user_on(service, part).is_some(),
             format!("it has no user on another host; see `fatewire tenant user {}`", service.tenant),
         )?;
-        let blades = service.program().map(|it| &it.memory_on[..]).unwrap_or_default();
-        let has_blades = blades.iter().all(|name| rack.view().part_named(name).is_some_and(|(id, _)| !self.dies(id)));
-        keep(&|_| has_blades, format!("its memory must be on {}", blades.join(" and ")))?;
+        rack.check_memory_blades(&service.launch.workload, |blade| self.dies(blade)).map_err(|why| why.to_string())?;
         let lacks = |part, is_rival: &dyn Fn(&Service) -> bool| {
             !self.placed.iter().any(|(other, its)| is_rival(other) && rack.share_a_host(part, *its))
         };

@@ -70,6 +70,13 @@ impl Rack {
     pub(crate) fn trials(&self, id: ServiceId, is_warm: bool) -> CommandResult<Vec<Trial>> {
         let service = self.state.services.all.get(&id).ok_or(Refusal::Stale(self.view().version))?;
         self.next_place(service, service)?;
+        // An heir is given the memory that its service has.
+        if !is_warm && let Err(why) = self.check_memory_blades(&service.launch.workload, |_| false) {
+            return invalid(format!(
+                "{} of {} could not start again, so it runs on: {why}",
+                service.name, service.tenant
+            ));
+        }
         let task = service.task.filter(|task| self.state.tasks.contains_key(task));
         let is_away = |part| task.is_some_and(|task| !self.share_a_host(self.view().tasks[&task].processor, part));
         let places = if is_warm { self.warm_places(service)? } else { self.places_for(service, task) };
