@@ -3,14 +3,10 @@
 Promise: "No task fails because of a drain" (docs/operations.md), and a service is stopped only once another host can start it
 (docs/apply.md).
 
-The cluster's folder on host b lies on a full disk, on which its processor blade runs on. A drain of host a's processor blade stops
-the service, whose every start on b then fails. Its log cannot say why. In MODE=movable it stays paused, with its memory.
-
-Cause (read): each start writes a file of credentials and makes its log's folder (crates/host/node/src/processor/service_runner.rs,
-`launch`), and the trial (trial.rs, `try_start`) does neither.
+The cluster's folder on host b lies on a full disk, on which its processor blade runs on. A start there could not write its
+credentials. In MODE=movable the service would move with its memory.
 
 CONTROL=1 leaves the disk empty."""
-# expected to fail: A drain stops a service even if its new host's disk is full, and it then cannot start.
 # variants: MODE=movable
 
 from harness import CONTROL, MODE, SpreadRack, main, say, sh, until, wait

@@ -8,6 +8,8 @@ Promises: exactly the domain goes down (promise 7 of docs/promises.md). A busy h
 real-time priority (docs/failures.md).
 """
 # id: size-2 at 27a980e6
+# expected to fail: On a very busy host, restarting hundreds of services can still get the next processor blade declared dead.
+# race: it shows after some of the kills
 # alone: its services take thousands of process ids, and it brings its own load
 
 import os

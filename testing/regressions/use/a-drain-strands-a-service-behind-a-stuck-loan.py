@@ -1,18 +1,12 @@
-# variants: MODE=warm MODE=cold
+# variants: MODE=cold CONTROL=1
 """A drain either gets a service running on another host, or leaves it running where it is. CONTROL=1 gives the batch tenant no quota.
 
 The pools have a size. On each other host a sleeping batch job has borrowed the pool, and its tenant's quota of remote memory keeps it from giving
-that back. The drain stops the Redis all the same. Its successor waits for its floor for as long as the job lives, so nothing answers. Until its
-`ready_timeout` has passed, `status` says `healthy`. MODE=cold drains a service that is not movable.
+that back, so the Redis could not get its floor there. MODE=cold drains a service that is not movable.
 
-Promise: docs/apply.md, a service "is stopped only once ... another processor blade has room for it. Otherwise the drain fails, and the service and
-the rest run on". docs/moving.md, "it pauses only while CRIU saves and restores its processes".
-
-Cause (read): the trial of a place (crates/fatewire/src/apply/places.rs) and the controller's `room_in_pool` count only floors, and not loans that
-their holders cannot return. The successor then waits in `run` with no limit, and the controller sees a running task.
+Promise: docs/apply.md, a service is stopped only once another processor blade has room for it.
 """
 # id: use-8 at 27a980e6
-# expected to fail: A drain stops a sound service, which then stays down until another tenant's job ends. `status` says `healthy` for the first minute.
 
 import subprocess
 

@@ -1,5 +1,6 @@
 //! Executes programs, and passes chosen descriptors to them.
 
+use crate::priority::{self, Priority};
 use rustix::io::{FdFlags, fcntl_getfd, fcntl_setfd, retry_on_intr};
 use rustix::process::{Pid, WaitOptions, waitpid};
 use std::ffi::CString;
@@ -7,7 +8,8 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::process::{Child, Command};
+use std::time::Duration;
 
 fn mark(number: u32, flags: FdFlags) -> io::Result<()> {
     // SAFETY: the borrow ends with this call, which closes nothing, and fails if the descriptor is not open.
@@ -40,6 +42,20 @@ pub fn pass_on(command: &mut Command, descriptor: OwnedFd) -> u32 {
     // SAFETY: between fork and exec the closure only makes a system call, on a descriptor that it owns.
     unsafe { command.pre_exec(move || Ok(fcntl_setfd(&descriptor, FdFlags::empty())?)) };
     number
+}
+
+/// Starts `command` from an ordinary thread of a part, which is real-time meanwhile if it may be.
+///
+/// A command with a `pre_exec` is forked. That stops every thread that writes to memory, the [watchdog](crate::watchdog) too, for as
+/// long as the fork waits for a core.
+pub fn spawn_urgently(command: &mut Command) -> io::Result<Child> {
+    let is_raised = priority::set(Priority::RealTime).is_ok();
+    let child = command.spawn();
+    if is_raised {
+        // A thread may always lower itself.
+        let _ = priority::set(Priority::Prompt(Duration::ZERO));
+    }
+    child
 }
 
 /// Returns the error that executing `command` would give, without running any of its code. Where tracing is forbidden, it finds none.

@@ -93,6 +93,8 @@ pub struct Trial {
     pub row: crate::service::ServiceRow,
     /// The address that must be free, if the service has a port and would change its host.
     pub address: Option<SocketAddr>,
+    /// The local memory that the host's pool must give it, beyond what its present attempt would give back there.
+    pub floor_bytes: u64,
     /// What its program needs, if that is to go on there.
     pub survey: Option<crate::moving::Survey>,
 }

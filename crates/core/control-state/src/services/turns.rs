@@ -83,6 +83,7 @@ impl Rack {
         // Hosts on loopback addresses share their ports with the present attempt.
         let trial = |&part: &PartId| Trial {
             row: self.row_for(service, part),
+            floor_bytes: if is_away(part) { self.local_bytes_of(service) } else { 0 },
             survey: None,
             address: service
                 .port()

@@ -28,10 +28,14 @@ impl Logs {
         Self(folder.task_logs().join(rack.to_string()))
     }
 
+    pub fn make_folder(&self, row: &ServiceRow) -> io::Result<PathBuf> {
+        let folder = self.folder(&row.tenant, &row.name)?;
+        fs::create_dir_all(&folder).map(|()| folder)
+    }
+
     /// Opens a service's log for appending, and deletes the log of any earlier service with the same name.
     pub fn open(&self, service: ServiceId, row: &ServiceRow) -> io::Result<File> {
-        let folder = self.folder(&row.tenant, &row.name)?;
-        fs::create_dir_all(&folder)?;
+        let folder = self.make_folder(row)?;
         for earlier in services_in(&folder).filter(|other| *other != service) {
             fs::remove_file(folder.join(earlier.to_string()))?;
         }

@@ -145,7 +145,8 @@ pub fn run(
         tracing::info!(tasks = processor.task_count(), "took over");
     }
     processor.host().pool.start()?;
-    let service_runner = ServiceRunner::new(config, part, authority, keyring, driver.mailbox(), attempts)?;
+    let floors = processor.host().pool.trials();
+    let service_runner = ServiceRunner::new(config, part, authority, keyring, driver.mailbox(), floors, attempts)?;
     // This starts processes, so it waits until no inherited descriptor could reach them.
     orphans::watch(config.folder.clone())?;
     let (mailbox, has_memory_blades) =

@@ -7,7 +7,7 @@ use anyhow::Context;
 use fatewire_config::{Config, Part};
 use fatewire_net::now;
 use fatewire_pool::{Arbiter, Ledger, Member, Process, Spare, Surroundings};
-use fatewire_sys::control_page::{await_ring, ring};
+use fatewire_sys::control_page::{self, await_ring, ring};
 use fatewire_sys::host_memory::{Ceiling, HostMemory};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_sys::proc;
@@ -37,6 +37,8 @@ const REST_PER_WORK: u32 = 20;
 /// The part of the mean cost of a round that the last one makes up, as a divisor.
 const ROUNDS_IN_MEAN: u32 = 8;
 const CGROUP_PERIOD: Duration = Duration::from_secs(1);
+/// A trial gives up when no more of its floor has come back for this long.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(3);
 
 enum Order {
     Seat { task: TaskId, control_page: ControlPage, pager: Tid, tenant: TenantId, floor_bytes: u64, shared_cgroup: u32 },
@@ -78,6 +80,10 @@ impl Pool {
         self.unstarted.take().map_or(Ok(()), spawn)
     }
 
+    pub fn trials(&self) -> FloorTrials {
+        FloorTrials { ledger: self.ledger.clone(), bell: self.bell, orders: self.orders.clone() }
+    }
+
     /// Has the arbiter run a round soon.
     pub fn wake(&self) {
         ring(self.ledger.bell(self.bell));
@@ -102,6 +108,49 @@ impl Pool {
 
     pub fn limit_loans(&self, tenant: TenantId, quota_bytes: Option<u64>) {
         self.order(Order::LimitLoans(tenant, quota_bytes));
+    }
+}
+
+/// Finds out whether the pool can give a floor, by asking for it. Only that shows a loan which its holder cannot give back.
+pub(super) struct FloorTrials {
+    ledger: Ledger,
+    bell: usize,
+    orders: Sender<Order>,
+}
+
+impl FloorTrials {
+    /// Blocks while loans come back.
+    pub fn obtain(&self, tenant: TenantId, floor_bytes: u64) -> io::Result<()> {
+        /// Its seats count down from the last id, which no task has.
+        static NEXT_SEAT: AtomicU64 = AtomicU64::new(u64::MAX);
+        // A pool without a size grants a floor at once.
+        if self.ledger.size().is_none() || floor_bytes == 0 {
+            return Ok(());
+        }
+        let ((page, _), task) = (control_page::create(&[])?, TaskId(NEXT_SEAT.fetch_sub(1, SeqCst)));
+        let order = |order| {
+            let _ = self.orders.send(order);
+            ring(self.ledger.bell(self.bell));
+        };
+        let (control_page, pager) = (page.clone(), Tid::own_process());
+        order(Order::Seat { task, control_page, pager, tenant, floor_bytes, shared_cgroup: 0 });
+        let (mut granted, mut progressed) = (0, now());
+        while granted < floor_bytes && now().since(progressed) < TRIAL_PATIENCE {
+            thread::sleep(PERIOD);
+            if let cap = page.seat().grant().cap
+                && cap > granted
+            {
+                (granted, progressed) = (cap, now());
+            }
+        }
+        order(Order::Unseat(task));
+        match granted >= floor_bytes {
+            true => Ok(()),
+            false => Err(io::Error::other(
+                "the pool cannot give it its floor, since other tasks do not give back what they have borrowed; see \
+                 `fatewire pool` there, and their tenants' quotas of memory",
+            )),
+        }
     }
 }
 

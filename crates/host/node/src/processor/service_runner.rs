@@ -3,6 +3,7 @@
 
 use super::handover::{Bequest, Number, Pass};
 use super::logs::Logs;
+use super::pool::FloorTrials;
 use fatewire_checkpoint::locker::Lockers;
 use fatewire_config::{CREDENTIALS_VARIABLE, Config, Part};
 use fatewire_net::{Authority, Keyring, Mailbox};
@@ -13,7 +14,7 @@ use fatewire_wire::pass::{self, Generation};
 use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::processor::Answer;
 use fatewire_wire::service::{Account, DEFERRED_PREFIX, Launch, ServiceRow, User, Workload};
-use fatewire_wire::{RackId, ServiceId};
+use fatewire_wire::{RackId, ServiceId, TenantId};
 use minicbor::{Decode, Encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
@@ -55,6 +56,7 @@ pub(super) struct ServiceRunner {
     keyring: Keyring,
     logs: Logs,
     mailbox: Mailbox<HostEvent>,
+    floors: FloorTrials,
     /// Each running attempt holds one of its tenant's permits.
     permits: Mutex<BTreeMap<String, Permits>>,
     /// The attempts whose processes have yet to be reaped, by process id. It changes only under a [`Pass`].
@@ -96,6 +98,7 @@ impl ServiceRunner {
         authority: Authority,
         keyring: Keyring,
         mailbox: Mailbox<HostEvent>,
+        floors: FloorTrials,
         predecessor: Option<Vec<SuspendedAttempt>>,
     ) -> io::Result<Arc<Self>> {
         let cluster = config.folder.root().to_owned();
@@ -116,6 +119,7 @@ impl ServiceRunner {
             keyring,
             logs,
             mailbox,
+            floors,
             permits,
             running,
             amendments: Mutex::default(),
@@ -180,7 +184,15 @@ impl ServiceRunner {
             }
             BlockingJob::TryStart(link, trial) => {
                 return TRIALS.run(trial.row.tenant.clone(), move || {
-                    let outcome = super::trial::try_start(&runner.keyring, &trial, &runner.notes(&trial.row));
+                    let outcome = (runner.logs.make_folder(&trial.row))
+                        .and_then(|logs| {
+                            [&logs, &runner.keys].into_iter().try_for_each(|it| super::trial::check_room(it))
+                        })
+                        .map_err(|why| {
+                            io::Error::other(format!("the cluster's folder has no room for its files: {why}"))
+                        })
+                        .and_then(|()| runner.floors.obtain(TenantId::of(&trial.row.tenant), trial.floor_bytes))
+                        .and_then(|()| super::trial::try_start(&runner.keyring, &trial, &runner.notes(&trial.row)));
                     let outcome = outcome
                         .and_then(|stays| if stays { runner.lockers(&trial.row).open_for_heir() } else { Ok(()) });
                     let answer = outcome.map_or_else(|why| Answer::Refused(why.to_string()), |()| Answer::Prepared);
@@ -398,7 +410,7 @@ impl ServiceRunner {
         }
         account::settle(&mut command, row.launch.umask);
 
-        Ok(command.spawn()?.id().cast_signed())
+        Ok(exec::spawn_urgently(&mut command)?.id().cast_signed())
     }
 }
 

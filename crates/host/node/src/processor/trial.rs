@@ -3,8 +3,8 @@
 use super::service_runner::accounts_for;
 use fatewire_checkpoint::{Criu, survey};
 use fatewire_net::Keyring;
-use fatewire_sys::account;
 use fatewire_sys::thread::Tid;
+use fatewire_sys::{account, exec};
 use fatewire_wire::moving::{Reading, Survey};
 use fatewire_wire::processor::Trial;
 use fatewire_wire::service::{Account, ServiceRow, Workload};
@@ -14,9 +14,21 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+/// More than a start writes in any folder.
+const START_BYTES: usize = 64 << 10;
+
+/// Fails if a start could not write its files in `folder`.
+pub(super) fn check_room(folder: &Path) -> io::Result<()> {
+    tempfile::tempfile_in(folder)?.write_all(&vec![1; START_BYTES])
+}
+
 /// The files are looked at by `fatewire check-start`, which runs as the service's user. Returns whether a service that moves
 /// with its memory would stay in its network.
-pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Trial, notes: &Path) -> io::Result<bool> {
+pub(super) fn try_start(
+    keyring: &Keyring,
+    Trial { row, address, survey, .. }: &Trial,
+    notes: &Path,
+) -> io::Result<bool> {
     let (_, Account { uid, gid, groups }) = accounts_for(row)?;
     let launch = keyring.unseal(&row.tenant, &row.launch)?;
     let is_root = rustix::process::geteuid().is_root();
@@ -41,7 +53,7 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
     if is_root {
         account::become_user(&mut command, uid, gid, groups);
     }
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let mut child = exec::spawn_urgently(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
     let sent = child.stdin.take().expect("it is piped").write_all(&fatewire_wire::encode(&launch));
     let output = child.wait_with_output()?;
     if output.status.success() {
