@@ -90,12 +90,13 @@ impl Judge {
         self.wants_trials = table.served().any(|row| is_slowing(row) || self.patience.is_none() && is_lost(row));
 
         let is_better = self.is_standby_better(table, Proof::Untried, &harm);
+        let is_tried = |row: &Row| row.standby != Some(Proof::Untried);
+        let have_trials_ended = !self.wants_trials || table.served().all(is_tried);
         // A fault of this switch's host also keeps the standby from the parts there, and their trials end only by running out.
         let is_near_and_well = |row: &Row| row.host == table.host && !is_slowing(row) && !is_lost(row);
-        let untried = || table.served().filter(|row| self.wants_trials && row.standby == Some(Proof::Untried));
-        let (is_tried, may_end_early) = (untried().next().is_none(), untried().all(is_near_and_well));
+        let may_end_early = table.served().all(|row| is_tried(row) || is_near_and_well(row));
         let is_proven = is_better
-            && (is_tried || may_end_early && self.is_standby_better(table, Proof::Failed(Lack::Pages), &harm));
+            && (have_trials_ended || may_end_early && self.is_standby_better(table, Proof::Failed(Lack::Pages), &harm));
         self.better_since = is_better.then(|| self.better_since.unwrap_or(table.clock));
         self.proven_since = is_proven.then(|| self.proven_since.unwrap_or(table.clock));
         let can_serve = matches!(table.standby, Standby::Known { can_serve: true, .. });
