@@ -6,6 +6,6 @@ A model tester found it, and another model fixed it.
 
 **Cause.** Every start forked the blade at once, and the thread that sends heartbeats waited behind those forks for the memory map. Even one fork is enough, if it loses its core: the watchdog that should boost it then waits in a page fault too.
 
-**Fix.** A fork runs at real-time priority. A blade also starts four attempts at a time, each until it is admitted or has had 500 ms. Starts that follow no failure go first. Attempts that wait before their admission so start at only eight a second. That limit alone was my first try, and the blade still died in 2 of 2 runs, once with only 14 tasks. A shared queue of launches was rejected, since one that blocked would hold up other tenants. A small helper process would also do, but a handover needs the attempts to be the blade's own children.
+**Fix.** A start no longer forks: `exec::Session` clones with shared memory, as `vfork` does, so the watchdog takes no page fault. A blade also starts four attempts at a time, each until it is admitted or has had 500 ms. Starts that follow no failure go first. Attempts that wait before their admission so start at only eight a second. That limit alone was my first try, and the blade still died in 2 of 2 runs, once with only 14 tasks. Forking at real-time priority was my second, and it died at the third kill. A drain's trial, which comes alone, still forks that way. A shared queue of launches was rejected, since one that blocked would hold up other tenants. A small helper process would also do, but a handover needs the attempts to be the blade's own children.
 
 **Test.** `size/restarting-many-services-kills-the-next-processor-blade`.

@@ -34,7 +34,7 @@ const PAST_MAX: usize = 1 << 16;
 /// An attempt that fails sooner than this is reported as `Ending::FailedEarly`.
 const STEADY: Duration = Duration::from_secs(10);
 
-/// The most attempts that are started at once. Each start forks the blade, which holds up its heartbeats for a moment.
+/// The most attempts that are started at once. Each start makes threads in the blade, and its heartbeats may wait behind those.
 const STARTS_MAX: usize = 4;
 
 /// An attempt that has not been admitted after this long waits for something else, and no longer counts among those.

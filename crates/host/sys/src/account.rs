@@ -1,7 +1,6 @@
 //! Local users: who is at the other end of a socket, and starting a process as one.
 
 use fatewire_wire::service::Account;
-use rustix::fs::Mode;
 use std::ffi::CString;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -64,17 +63,6 @@ pub fn become_user(command: &mut Command, uid: u32, gid: u32, groups: Vec<u32>) 
             check(libc::setgroups(groups.len(), groups.as_ptr()))?;
             check(libc::setgid(gid))?;
             check(libc::setuid(uid))
-        });
-    }
-}
-
-/// Makes `command` start its own session, with this `umask`.
-pub fn settle(command: &mut Command, umask: u32) {
-    // SAFETY: between fork and exec the closure only makes two system calls, and allocates nothing.
-    unsafe {
-        command.pre_exec(move || {
-            rustix::process::umask(Mode::from_bits_truncate(umask));
-            Ok(rustix::process::setsid().map(drop)?)
         });
     }
 }

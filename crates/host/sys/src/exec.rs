@@ -1,5 +1,9 @@
 //! Executes programs, and passes chosen descriptors to them.
 
+mod session;
+
+pub use session::Session;
+
 use crate::priority::{self, Priority};
 use rustix::io::{FdFlags, fcntl_getfd, fcntl_setfd, retry_on_intr};
 use rustix::process::{Pid, WaitOptions, waitpid};

@@ -24,9 +24,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::net::UnixDatagram;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -365,15 +365,14 @@ impl ServiceRunner {
         // `/proc/self/exe` is the release that the cluster runs. Any user can execute it, even if the file is in a
         // private folder or has been replaced.
         let mut command = Command::new("/proc/self/exe");
-        command.arg0("fatewire").arg("attempt").arg("--dir").arg(&self.cluster);
+        command.arg("attempt").arg("--dir").arg(&self.cluster);
         command.args([format!("--service={}", service.0), format!("--attempt={}", row.attempt)]);
         command.arg(format!("--grace={}ms", row.grace.as_millis()));
         command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor]);
         // The rack places such a service only if root has detached it, so its paths are root's choice.
         let has_volumes = matches!(&job, Workload::Run(_, program) if !program.volumes.is_empty());
         let stays_root = account.uid != 0 && (has_volumes || given.uid == 0);
-        let workload = exec::pass_on(&mut command, workload.into());
-        command.arg(workload.to_string()).env_clear();
+        command.arg(workload.as_raw_fd().to_string());
         for (name, value) in launch.take_secrets().variables {
             let is_deferred = stays_root && !name.as_encoded_bytes().starts_with(b"FATEWIRE_");
             command.env(OsString::from_iter([if is_deferred { DEFERRED_PREFIX } else { "" }.into(), name]), value);
@@ -383,19 +382,20 @@ impl ServiceRunner {
             // The caller's may be gone by now.
             command.env("TMPDIR", std::env::temp_dir());
         }
-        command.stdin(self.logs.open_lock(row)?).stdout(log.try_clone()?).stderr(log.try_clone()?);
-        let Account { uid, gid, .. } = account;
+        let (input, output, uid) = (self.logs.open_lock(row)?.into(), log.try_clone()?.into(), account.uid);
+        let mut session =
+            exec::Session { input, output, kept: vec![workload.into()], account: None, umask: row.launch.umask };
         if process::geteuid().is_root() {
             // A program that has given up root must not have credentials with which it could detach a task of root's.
             chown(key, Some(given.uid), Some(given.gid))?;
             if stays_root {
                 command.arg("--account").arg(serde_json::to_string(&account)?);
             } else {
-                account::become_user(&mut command, uid, gid, account.groups);
+                session.account = Some(account);
             }
         }
         // The attempt enters its working folder itself, since that may lie on a mount that is not back yet.
-        command.arg("--folder").arg(folder).current_dir("/");
+        command.arg("--folder").arg(folder);
         if let Some(folder) = row.launch.volume_folder() {
             command.arg("--volume-folder").arg(folder);
         }
@@ -405,12 +405,10 @@ impl ServiceRunner {
             command.arg("--criu").arg(fatewire_checkpoint::Criu::of_this_process().0);
         }
         if let Some(socket) = amendments {
-            let number = exec::pass_on(&mut command, socket.into());
-            command.arg(format!("--amendments={number}"));
+            command.arg(format!("--amendments={}", socket.as_raw_fd()));
+            session.kept.push(socket.into());
         }
-        account::settle(&mut command, row.launch.umask);
-
-        Ok(exec::spawn_urgently(&mut command)?.id().cast_signed())
+        Ok(session.start(&command, "fatewire")?.as_raw_pid())
     }
 }
 
