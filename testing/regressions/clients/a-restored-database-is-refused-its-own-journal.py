@@ -4,7 +4,6 @@ Promise: "A backup has all of a tenant's volumes in a rack as of one moment" (do
 
 The database's folder is a `--volume`, so the backup has its journal too. With `synchronous = off` that journal has a valid header from
 the transaction's first change on. CONTROL=1 uses `synchronous = full`, which writes the header only at the commit."""
-# expected to fail: If a `--map` database with `synchronous = off` has its journal on a volume and is backed up during a transaction, the restored database is refused until that journal is removed.
 
 import sqlite3
 import subprocess

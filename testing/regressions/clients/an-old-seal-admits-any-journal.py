@@ -4,8 +4,6 @@ Promise: "A journal that another volume has left there, or an earlier one of tha
 
 The rack's log goes back and the loss is accepted, before any database exists. A writer is later killed, its volume is taken back as
 docs/snapshots.md says, and another database is used at another path. CONTROL=1 leaves the log alone."""
-# expected to fail: In a rack that has ever accepted a loss of its log, a `--map` database that is taken back to a snapshot can get the journal of the deleted volume.
-# loss: a database that was taken back has later or damaged rows
 
 import shutil
 import sqlite3

@@ -23,6 +23,14 @@ const VOLUME_BITS: u32 = 40;
 /// What the name of a label adds to that of the mapped file.
 const LABEL: &str = "-fatewire";
 
+/// Ends a label's text until the database itself is changed.
+const BEGUN: &str = "-begun";
+
+struct Label {
+    is_own: bool,
+    is_needed: bool,
+}
+
 /// The surroundings of one mapped file.
 pub(crate) struct JournalFiles {
     folder: OwnedFd,
@@ -84,33 +92,52 @@ impl JournalFiles {
 
     /// Whether the label names another volume. Earlier releases left none.
     pub fn are_foreign(&self) -> bool {
-        self.has_own_label().is_ok_and(|it| !it)
+        self.read_label().is_ok_and(|it| !it.is_own)
     }
 
-    /// Says that what SQLite is about to write here is this volume's. Nothing may be hot that is foreign.
-    pub fn label(&self) -> io::Result<()> {
-        let is_stale = match self.has_own_label() {
-            Ok(true) => return Ok(()),
+    /// Removes a journal whose label says that another volume had only begun it, as a restored backup may have. Nobody needs that.
+    pub fn drop_unneeded(&self) {
+        if self.read_label().is_ok_and(|it| !it.is_own && !it.is_needed) {
+            // If it stays, it is refused.
+            let _ = self.as_user(|| unlinkat(&self.folder, self.beside("-journal"), AtFlags::empty()));
+        }
+    }
+
+    /// Says that what SQLite is about to write here is this volume's, and whether that `is_needed` to make it whole from now on.
+    /// Nothing may be hot that is foreign.
+    pub fn label(&self, is_needed: bool) -> io::Result<()> {
+        let is_stale = match self.read_label() {
+            Ok(it) if it.is_own && it.is_needed >= is_needed => return Ok(()),
             Err(Errno::NOENT) => false,
-            other => !other?,
+            other => other.map(|_| true)?,
         };
+        let text = self.own_label() + if is_needed { "" } else { BEGUN };
         let replace = || {
             if is_stale {
                 unlinkat(&self.folder, self.beside(LABEL), AtFlags::empty()).or_else(unless(&[Errno::NOENT]))?;
             }
             // Another task of this volume has been quicker, the user can make no journal either, or the file system has no links.
             let harmless = [Errno::EXIST, Errno::ACCESS, Errno::ROFS, Errno::PERM];
-            symlinkat(self.own_label(), &self.folder, self.beside(LABEL)).or_else(unless(&harmless))
+            symlinkat(&text, &self.folder, self.beside(LABEL)).or_else(unless(&harmless))
         };
-        self.user.as_ref().map_or_else(|| Ok(replace()?), |user| as_user(user, replace))
+        self.as_user(replace)
     }
 
     fn own_label(&self) -> String {
         format!("volume-{:x}", self.volume)
     }
 
-    fn has_own_label(&self) -> rustix::io::Result<bool> {
-        readlinkat(&self.folder, self.beside(LABEL), Vec::new()).map(|it| it.as_bytes() == self.own_label().as_bytes())
+    fn read_label(&self) -> rustix::io::Result<Label> {
+        let text = readlinkat(&self.folder, self.beside(LABEL), Vec::new())?.into_bytes();
+        let volume = text.strip_suffix(BEGUN.as_bytes());
+        Ok(Label { is_own: volume.unwrap_or(&text) == self.own_label().as_bytes(), is_needed: volume.is_none() })
+    }
+
+    fn as_user(&self, work: impl FnOnce() -> rustix::io::Result<()> + Send) -> io::Result<()> {
+        match &self.user {
+            Some(user) => as_user(user, work),
+            None => Ok(work()?),
+        }
     }
 
     fn beside(&self, suffix: &str) -> OsString {
@@ -124,7 +151,7 @@ impl JournalFiles {
             self.open_folder()?.sync_all()
         };
         let are_gone = !self.are_hot() && matches!(self.open("-wal"), Ok(None)) && sync().is_ok();
-        if are_gone && self.has_own_label() == Ok(true) {
+        if are_gone && self.read_label().is_ok_and(|it| it.is_own) {
             let _ = unlinkat(&self.folder, self.beside(LABEL), AtFlags::empty());
         }
         are_gone

@@ -128,6 +128,9 @@ impl Journals {
             self.explain("SQLite is busy with another volume at that path, and they would share a journal; give each its own path");
             return Ok(false);
         };
+        if !self.turns.contains_key(&lock.owner) {
+            self.files.drop_unneeded();
+        }
         // Its turn keeps other volumes' journals from appearing later. One of its own volume's may be going meanwhile.
         if !self.turns.contains_key(&lock.owner) && self.files.are_hot() {
             if self.files.are_foreign() {
@@ -145,7 +148,7 @@ impl Journals {
             noted => noted?,
         }
         if writes {
-            self.files.label().map_err(unusable)?;
+            self.files.label(journal == Journal::Kept).map_err(unusable)?;
         }
         self.turns.insert(lock.owner, turn);
         self.writer = lock.is_exclusive.then_some(lock.owner).or(self.writer);
