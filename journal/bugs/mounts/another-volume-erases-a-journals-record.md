@@ -1,0 +1,9 @@
+# Another volume erases a journal's record (another-volume-erases-a-journals-record)
+
+Found by a model tester. It is open.
+
+**How it showed.** A writer of a mapped SQLite database was killed, and its folder was renamed. Another volume was written at the old path. A clone of the first then lacked its last commit. 0.7.0 refused that clone.
+
+**Cause.** `note_journal` removes the records of other volumes at a place where a writer has found no journal, though the journal may only have moved.
+
+**Test.** `testing/regressions/clients/another-volume-erases-a-journals-record.py`.
