@@ -1,16 +1,8 @@
 """A Redis with 100 MiB of local memory moves between hosts whose links carry 200 Mbit/s. While it is being written out, its host's link is
 cut for 0.5 s, which kills nothing. The move may take longer or be refused, but Redis must not stand still while all its memory crosses the network.
 
-MODE=load has no fault. Another tenant's `bench pages` fills the link instead. CONTROL=1 has neither.
-
-Promise: docs/moving.md, "The rest of its memory is written out while it serves, and it pauses only while CRIU saves and restores its processes".
-Cause (read, and it fits the figures): crates/access/pager/src/supervise/emptying.rs:23 and :48 end the emptying once local memory has not fallen for
-100 ms, which is meant for a program that fetches as fast as it is emptied. A rack that answers late looks the same. departure.rs:132 then goes on, however
-much is still local. So all of that goes into CRIU's image, which the source stores and the heir reads back while the program is parked.
-"""
+MODE=load has no fault. Another tenant's `bench pages` fills the link instead. CONTROL=1 has neither."""
 # id: fleet-1 at 27a980e6
-# expected to fail: A move copies all local memory inside its pause. On the machines, a Redis of 94 MiB stood still for over 9 minutes, and a service of 16 MiB for 100 s. On a nearly idle rack Redis still paused for 3 and 5 s. In the script, 0.7 s becomes 10 s or more.
-# variants: MODE=load
 # one way: a movable service is always traced
 
 import os
