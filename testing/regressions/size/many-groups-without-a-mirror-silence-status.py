@@ -17,7 +17,7 @@ crates/host/controller/src/raft/machine.rs). The command takes the late answer f
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import CONTROL, Rack, main, need, say
+from harness import CONTROL, Rack, main, say
 
 
 def test():
@@ -37,7 +37,8 @@ def test():
         for step in "dead", "rebuilding":
             end = time.monotonic() + 10
             while time.monotonic() < end:
-                need(admits(), "no task was admitted")
+                if not admits():
+                    return True, f"with the blade {step}, the controller admitted no task"
             if step == "dead":
                 rack.launch(*rack.argv("up", "--detach"))
             began = time.monotonic()
