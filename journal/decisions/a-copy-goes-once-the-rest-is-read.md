@@ -17,6 +17,9 @@ Only the target is read. One whole copy is enough, and the leaving blade is ofte
 A `restart` that cannot drain has no target, so it scrubs the other copies on disks, and leaves out its own blade, which may hang.
 It first refused for a page that its own blade could not read either. `restart-forgets-the-kept-copy` showed that to be needless.
 
+Two of the simulator's first 1,600 seeds then held a move for ever, on one kept copy that lacked a page, while a second had it. So such a move now gives way to another live blade with a
+kept copy. If two have kept copies and neither has the page, they take turns until it is overwritten.
+
 ## What it costs
 
 A move between disks reads its data a second time. A restart without a drain reads all mirrors on disks. A page that no copy will ever read holds its extent's move, and one of the pipeline's four

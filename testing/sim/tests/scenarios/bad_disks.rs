@@ -92,6 +92,11 @@ fn no_planned_step_loses_a_page_while_one_good_copy_exists() {
 }
 
 #[test]
+fn a_target_that_lacks_pages_gives_way_to_another_blade_that_has_kept_them() {
+    [856, 50_733].into_iter().for_each(plan_beside_bad_disks);
+}
+
+#[test]
 fn a_drain_waits_until_the_new_copy_has_been_read_whole() {
     for is_source in [true, false] {
         let mut it = Volume::new(0, 1);

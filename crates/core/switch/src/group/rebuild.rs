@@ -220,6 +220,14 @@ impl Group {
                 return self.transfer(turn, Job { to: holder.incarnation, range, purpose: Purpose::Chunk });
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
+            // That blade may have the pages, and can supply them only as the target.
+            Step::Resting(_)
+                if rebuild.unread.is_some()
+                    && self.has_other_former(holder.incarnation)
+                    && self.terms.stamping.is_none() =>
+            {
+                self.change_row(turn, GroupChange::PostponeRebuild);
+            }
             Step::Resting(_) if !rebuild.is_read && self.must_read_back(holder.is_on_disk) => {
                 let all = || Vec::from_iter(Some(0..self.assignment.row.pages));
                 let todo = rebuild.unread.as_ref().map_or_else(all, |it| it.lacking.clone());
@@ -257,6 +265,12 @@ impl Group {
             true => members.count() >= self.assignment.row.replicas.into(),
             false => is_disk_memory && members.any(|it| it.is_on_disk),
         }
+    }
+
+    /// Whether a live blade other than the `target` has kept an earlier copy.
+    fn has_other_former(&self, target: Incarnation) -> bool {
+        let mut others = self.assignment.blades.iter().filter(|it| it.holder.is_some() && it.part != target.part);
+        others.any(|it| self.assignment.row.former.contains(&it.part))
     }
 
     pub(super) fn target_read(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, findings: Findings) {
