@@ -25,4 +25,11 @@ kept copy. If two have kept copies and neither has the page, they take turns unt
 A move between disks reads its data a second time. A restart without a drain reads all mirrors on disks. A page that no copy will ever read holds its extent's move, and one of the pipeline's four
 places for moves, until it is overwritten, trimmed or deleted.
 
+Three runs of each for a volume with 256 MiB, on a busy machine with a quick virtual disk, so the noise is as large as the effect. A slow disk pays one more pass at its own speed.
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| `drain` | 0.93 to 1.85 | 1.22 to 1.37 |
+| `restart` that cannot drain | 1.18 to 1.32 | 1.29 to 1.44 |
+
 The list of such pages is only in the active switch, so a takeover forgets it until the next read or scrub. A held move starts again, and finds them itself.
