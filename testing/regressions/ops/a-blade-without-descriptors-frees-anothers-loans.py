@@ -2,8 +2,8 @@
 
 Promise: "In a pool of a set size, what tasks are granted never adds up to more than that" (docs/pool.md).
 
-A task on r0-proc0 borrows most of a pool of 128 MiB. For two seconds r0-proc1 can open no file. From then on `pool` counts
-nothing for that task, and a second one is lent the same memory. The two keep about 230 MiB for good.
+A task on r0-proc0 borrows most of a pool of 128 MiB. For two seconds r0-proc1 can open no file. A second task must
+not then be lent the same memory.
 
 CONTROL=1 leaves the limit alone."""
 # id: ops-6 at 27a980e6

@@ -1,5 +1,5 @@
 """A batch job holds a file lock for each short batch of its work, and a server under a fixed cap needs the same lock for each request. The job shares a short pool
-and one busy core with another job. When it is made to wait for its turn, it does so with the lock held, and the server stalls for as long.
+and one busy core with another job. It must not wait for its turn with the lock held, which would stall the server for as long.
 
 Promise (docs/pool.md): "a server never waits", and "a fixed cap never waits for other tasks". Only the design's journal admits this wait, of up to 20 s.
 CONTROL=1 gives both jobs fixed caps of half the pool, so that they thrash and take no turns.

@@ -1,5 +1,5 @@
 """Under cgroup v2, two services each have a busy process for each core. One has `--memory-max` and no weight, and the other has
-`--cpu-weight 100`. On two cores the first should get twice the time of the second, and gets the same. CONTROL=1 gives the first no `--memory-max`.
+`--cpu-weight 100`. On two cores the first should get twice the time of the second. CONTROL=1 gives the first no `--memory-max`.
 
 Promise (docs/sizing.md): a task without a weight counts as 100 for each busy thread.
 """

@@ -1,6 +1,6 @@
 # variants: MODE=neighbour
-"""Under cgroup v2, a service with `--memory 64MiB --cpu-weight 50` finds no limit in its cgroup, so a JVM plans for the whole host.
-With MODE=neighbour it has only `--memory`, and loses that when another task starts with `--memory-max`. CONTROL=1 gives neither option.
+"""Under cgroup v2, a service with `--memory 64MiB --cpu-weight 50` must find that size in its cgroup, or a JVM would plan for the whole host.
+With MODE=neighbour it has only `--memory`, and must keep that when another task starts with `--memory-max`. CONTROL=1 gives neither option.
 
 Promise (docs/sizing.md, "Runtimes that size themselves"): the program reads `--memory` as the limit of its memory cgroup.
 """

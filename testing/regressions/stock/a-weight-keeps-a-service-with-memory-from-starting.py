@@ -1,5 +1,5 @@
 """Under cgroup v2, with the rack in a delegated cgroup as in its systemd unit, a restarting service with `--memory` runs. Another task
-with only `--cpu-weight` starts. When the first service then crashes, it never starts again. CONTROL=1 gives the second task no weight.
+with only `--cpu-weight` starts. When the first service then crashes, it must start again. CONTROL=1 gives the second task no weight.
 
 Promise (docs/services.md, docs/sizing.md): a failed service of a restarting class starts again, and `--memory` only tells it a size.
 """

@@ -1,4 +1,4 @@
-"""On a host with swap, a task with `--memory-max 32MiB` writes 128 MiB of files in a tmpfs and ends with 0. CONTROL=1 leaves swap off.
+"""On a host with swap, a task with `--memory-max 32MiB` writes 128 MiB of files in a tmpfs, and must be ended. CONTROL=1 leaves swap off.
 
 Promise (docs/sizing.md, "A task's own limits"): beyond `--memory-max` the task fails with that limit as its cause, and the limit
 bounds what is local together with files in a tmpfs.

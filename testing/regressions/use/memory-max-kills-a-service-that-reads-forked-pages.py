@@ -2,8 +2,8 @@
 """`memory_max` counts a page that processes share since a fork once, also after it has been remote. Nothing here writes such a page.
 
 A Redis takes 160 MiB natively, with its saving child. It runs under `memory_max = "230MiB"`. It is drained with its memory, and then runs BGSAVE while a client reads. The rack
-ends it: "it passed its limit". With MODE=neighbour nothing moves: a batch job takes its loan for a moment. With MODE=workers the service is four
-forked workers that read one table of 60 MiB under a limit of 128, and the drain alone kills it. CONTROL=1 leaves out the drain and the job.
+must not end it. With MODE=neighbour nothing moves: a batch job takes its loan for a moment. With MODE=workers the service is four
+forked workers that read one table of 60 MiB under a limit of 128, which are drained. CONTROL=1 leaves out the drain and the job.
 
 Promise: docs/sizing.md, "`--memory-max` counts each of the program's pages once, wherever it is". docs/local-memory.md, "A page that processes
 share since a fork is charged once and stored once. When one of them writes it, the copy is charged". docs/operations.md, "No task dies of a drain".

@@ -1,10 +1,11 @@
 //! Tells whether somebody may be waiting for a process at the other end of a socket or a pipe, or for its lock.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::os::unix::net::UnixStream;
 
+use procfs::process::Process;
 use rustix::fs::{FileType, OFlags};
 use rustix::net::{AddressFamily, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -21,36 +22,51 @@ pub fn may_have_clients(process: Tid) -> bool {
     sockets.any(|fd| !is_private(process, fd).unwrap_or(false))
 }
 
-/// Whether any of these processes holds a lock on a file, or has a pipe whose other end they lack. These do not count: a nameless
-/// pipe that is a standard stream or is only written, and the lock on a file that is named after its process, as a JVM's counters are.
-pub fn may_be_awaited(processes: impl Iterator<Item = Tid>) -> bool {
-    let mut pipes = BTreeMap::<_, [bool; 2]>::new();
-    for process in processes {
-        let thread = proc::live_thread(process);
-        let entries = match fs::read_dir(format!("/proc/{}/fd", thread.0)) {
-            Ok(entries) => entries.flatten(),
-            Err(_) if proc::is_dying(thread) => continue,
-            Err(_) => return true,
-        };
-        for entry in entries {
-            let Some(fd) = entry.file_name().to_str().and_then(|it| it.parse::<u64>().ok()) else { continue };
-            let (Ok(target), Ok(info)) = (fs::read_link(entry.path()), proc::read(thread, &format!("fdinfo/{fd}")))
-            else {
-                continue;
+/// What ties some processes to others that may be waiting for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ties {
+    /// One holds a lock on a file, or has a pipe whose other end they lack.
+    Awaited,
+    /// At most their standard input is such a pipe. This counts the reads, of anything, by those whose input is.
+    Input(u64),
+}
+
+impl Ties {
+    /// These do not count: a nameless pipe that is only written, and the lock on a file that is named after its process, as a JVM's
+    /// counters are.
+    pub fn of(processes: impl Iterator<Item = Tid>) -> Self {
+        // The pipes that they write, and those that they need another end of, with any process whose standard input that is.
+        let (mut written, mut read, mut needed) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for process in processes {
+            let thread = proc::live_thread(process);
+            let entries = match fs::read_dir(format!("/proc/{}/fd", thread.0)) {
+                Ok(entries) => entries.flatten(),
+                Err(_) if proc::is_dying(thread) => continue,
+                Err(_) => return Self::Awaited,
             };
-            if proc::word_after(&info, "lock:").is_some() && !target.ends_with(process.0.to_string()) {
-                return true;
-            } else if matches!(proc::file_kind(thread, fd), Some((FileType::Fifo, ..))) {
-                let flags = proc::word_after(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
-                let mode = OFlags::from_bits_retain(flags.unwrap_or(0)) & OFlags::ACCMODE;
-                let (is_stream, [reads, writes]) =
-                    (target.is_relative() && (fd <= 2 || mode == OFlags::WRONLY), pipes.entry(target).or_default());
-                *reads |= is_stream || mode == OFlags::RDONLY;
-                *writes |= is_stream || mode == OFlags::WRONLY;
+            for entry in entries {
+                let Some(fd) = entry.file_name().to_str().and_then(|it| it.parse::<u64>().ok()) else { continue };
+                let (Ok(target), Ok(info)) = (fs::read_link(entry.path()), proc::read(thread, &format!("fdinfo/{fd}")))
+                else {
+                    continue;
+                };
+                if proc::word_after(&info, "lock:").is_some() && !target.ends_with(process.0.to_string()) {
+                    return Self::Awaited;
+                } else if matches!(proc::file_kind(thread, fd), Some((FileType::Fifo, ..))) {
+                    let flags = proc::word_after(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+                    let mode = OFlags::from_bits_retain(flags.unwrap_or(0)) & OFlags::ACCMODE;
+                    let is_nameless = target.is_relative();
+                    written.extend((mode == OFlags::WRONLY).then(|| target.clone()));
+                    read.extend((mode == OFlags::RDONLY || is_nameless).then(|| target.clone()));
+                    needed.push((target, (is_nameless && fd == 0).then_some(process)));
+                }
             }
         }
+        needed.retain(|(pipe, _)| !written.contains(pipe) || !read.contains(pipe));
+        let reads = |process: Tid| Some(Process::new(process.0).ok()?.io().ok()?.syscr);
+        let inputs = needed.into_iter().map(|(_, reader)| Some(reads(reader?).unwrap_or(0)));
+        inputs.sum::<Option<u64>>().map_or(Self::Awaited, Self::Input)
     }
-    pipes.into_values().any(|ends| ends != [true; 2])
 }
 
 fn is_private(process: Tid, fd: i32) -> io::Result<bool> {
@@ -87,7 +103,8 @@ mod tests {
             shell.args(["-c", &format!("{setup}; echo; read line")]).current_dir(&folder);
             let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
             io::Read::read_exact(shell.stdout.as_mut().unwrap(), &mut [0]).unwrap();
-            assert_eq!(may_be_awaited([Tid(shell.id().cast_signed())].into_iter()), is_awaited, "{setup}");
+            let ties = Ties::of([Tid(shell.id().cast_signed())].into_iter());
+            assert!(if is_awaited { ties == Ties::Awaited } else { matches!(ties, Ties::Input(1..)) }, "{setup}");
             shell.wait().unwrap();
         }
     }

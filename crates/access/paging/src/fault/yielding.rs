@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use fatewire_sys::clients::Ties;
+
 /// Paging must cost this much of a core for each busy thread, or for half of one.
 const LOAD_PER_THREAD: f64 = 0.1;
 const THREADS_MIN: f64 = 0.5;
@@ -26,6 +28,8 @@ pub struct Company {
     awake: Duration,
     /// The last search of its descriptors stands until then, with its finding.
     searched: Option<(Instant, bool)>,
+    /// The last [`Ties::Input`].
+    reads: u64,
 }
 
 impl Company {
@@ -37,14 +41,20 @@ impl Company {
     /// One that has had a lock will probably take it again.
     const FINDING_LASTS: Duration = Duration::from_secs(5);
 
-    /// Counts `span`, at whose end the task was out of turn. `search` tells whether it has a lock or a pipe that others may await.
-    pub fn allows_yield(&mut self, span: Duration, is_asleep: bool, search: impl FnOnce() -> bool) -> bool {
+    /// One that has read since the last search, with a pipe for its input, may be answering another.
+    const READ_LASTS: Duration = Duration::from_secs(1);
+
+    /// Counts `span`, at whose end the task was out of turn.
+    pub fn allows_yield(&mut self, span: Duration, is_asleep: bool, search: impl FnOnce() -> Ties) -> bool {
         let now = Instant::now();
         self.awake = if is_asleep { Duration::ZERO } else { self.awake + span };
         self.searched.take_if(|(end, _)| now >= *end);
         let search = || {
-            let is_awaited = search();
-            let span = if is_awaited { Self::FINDING_LASTS } else { Self::SEARCH_PERIOD };
+            let (span, is_awaited) = match search() {
+                Ties::Awaited => (Self::FINDING_LASTS, true),
+                Ties::Input(reads) if std::mem::replace(&mut self.reads, reads) < reads => (Self::READ_LASTS, true),
+                Ties::Input(_) => (Self::SEARCH_PERIOD, false),
+            };
             (now + span.max(now.elapsed() * Self::REST_PER_SEARCH), is_awaited)
         };
         self.awake >= Self::AWAKE_MIN && !self.searched.get_or_insert_with(search).1

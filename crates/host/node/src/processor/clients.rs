@@ -115,6 +115,10 @@ pub(super) struct Clients {
     closing: Vec<Client>,
     pub shared_files: SharedFiles,
     pub pool: Pool,
+    /// The clients of the tasks that have seats in the pool, and of those that keep theirs until their wardens have ended. A warden
+    /// outlasts its task's memory, which at a low weight takes seconds to free.
+    seated: BTreeMap<TaskId, ClientId>,
+    leaving: BTreeMap<TaskId, ClientId>,
     /// The orders for a handover that have yet to be taken, and whether one is keeping calls from the processor.
     orders: Vec<Order>,
     defers: bool,
@@ -146,6 +150,8 @@ impl Clients {
             closing: Vec::new(),
             shared_files: SharedFiles::new(clients_max),
             pool,
+            seated: BTreeMap::new(),
+            leaving: BTreeMap::new(),
             orders: Vec::new(),
             defers: false,
             shortage: None,
@@ -304,6 +310,8 @@ impl Clients {
         self.porters.reap(now);
         self.lookouts.reap(now);
         self.wardens.reap(now);
+        let gone = self.leaving.extract_if(.., |_, client| !self.wardens.is_alive(*client));
+        gone.for_each(|(task, _)| self.pool.unseat(task));
         self.privileged_helpers.reap(now);
     }
 
@@ -398,12 +406,18 @@ impl Host for Clients {
 
     fn seat(&mut self, task: TaskId, client: ClientId, tenant: TenantId, floor_bytes: u64) {
         if let Some(Client { control_page: Some(page), peer, .. }) = self.clients.get(&client) {
+            self.seated.insert(task, client);
+            self.leaving.remove(&task);
             self.pool.seat(task, page.clone(), Tid(peer.pid.as_raw_pid()), tenant, floor_bytes);
         }
     }
 
     fn unseat(&mut self, task: TaskId) {
-        self.pool.unseat(task);
+        match self.seated.remove(&task) {
+            Some(client) if self.wardens.is_alive(client) => _ = self.leaving.insert(task, client),
+            _ if self.leaving.contains_key(&task) => {}
+            _ => self.pool.unseat(task),
+        }
     }
 
     fn limit_loans(&mut self, tenant: TenantId, quota_bytes: Option<u64>) {

@@ -74,6 +74,11 @@ impl PrivilegedHelpers {
         }
     }
 
+    /// Whether a client's helper still runs.
+    pub fn is_alive(&mut self, client: ClientId) -> bool {
+        self.helpers.get_mut(&client).is_some_and(Helper::is_alive)
+    }
+
     /// Starts a client's helper thread, which answers with `serve`. `is_connected` says whether a client is
     /// still connected.
     pub fn start(
