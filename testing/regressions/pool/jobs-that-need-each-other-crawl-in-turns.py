@@ -6,7 +6,6 @@ The promises: "a task that stalls has about its share on average" (docs/pool.md)
 long" as under a fixed cap of its share (docs/known-issues.md).
 """
 # id: pool-13 at 27a980e6
-# variants: MODE=streams
 # timing: it compares two rates
 
 import os

@@ -41,8 +41,9 @@ impl Company {
     /// One that has had a lock will probably take it again.
     const FINDING_LASTS: Duration = Duration::from_secs(5);
 
-    /// One that has read since the last search, with a pipe for its input, may be answering another.
-    const READ_LASTS: Duration = Duration::from_secs(1);
+    /// One that has read since the last search, with a pipe for its input, may be answering another. The first search also counts
+    /// the reads of its start, so its finding lasts only this long.
+    const FIRST_READS_LAST: Duration = Duration::from_secs(1);
 
     /// Counts `span`, at whose end the task was out of turn.
     pub fn allows_yield(&mut self, span: Duration, is_asleep: bool, search: impl FnOnce() -> Ties) -> bool {
@@ -52,8 +53,11 @@ impl Company {
         let search = || {
             let (span, is_awaited) = match search() {
                 Ties::Awaited => (Self::FINDING_LASTS, true),
-                Ties::Input(reads) if std::mem::replace(&mut self.reads, reads) < reads => (Self::READ_LASTS, true),
-                Ties::Input(_) => (Self::SEARCH_PERIOD, false),
+                Ties::Input(reads) => match std::mem::replace(&mut self.reads, reads) {
+                    last if reads <= last => (Self::SEARCH_PERIOD, false),
+                    0 => (Self::FIRST_READS_LAST, true),
+                    _ => (Self::FINDING_LASTS, true),
+                },
             };
             (now + span.max(now.elapsed() * Self::REST_PER_SEARCH), is_awaited)
         };
