@@ -5,7 +5,7 @@ A model tester found these three. Their scripts are in `testing/regressions/back
 Generations of credentials were compared by size, though each log counts from zero.
 
 - A restored service got the lesser of its own and the rack's, and so fresh credentials after a revocation. It now keeps its own, which a restore into
-  another cluster translates (`a-restored-service-outlives-a-revocation`).
+  another cluster translates (`a-restored-service-outlives-a-revocation`). One that had been cut off stays so (`a-restore-gives-a-revoked-service-credentials`).
 - A backup's generation replaced a new log's smaller one, which had revoked that very key. If both have revoked some, the restore now draws a third,
   at the cost of new credentials (`a-restore-undoes-a-later-revocation`).
 

@@ -110,10 +110,11 @@ pub enum Feature {
     /// A choice without `--mix` takes every extent of a volume from one blade, or none.
     #[n(4101)]
     WholeChoices,
-    /// Each restore has its own record.
+    /// Each restore has its own record. A backup's cut is stale if one of its volumes is gone, and its snapshots share tombstones.
     #[n(4300)]
     OwnRecords,
-    /// A seal doubts the users of tenants that the log does not know, and the mounts that services have used. A service that is
+    /// A seal doubts the users of tenants that the log does not know, the mounts that services have used, and the journals of databases.
+    /// A service that is
     /// restored or replaced may not come to share another tenant's user. A held rack moves nothing.
     #[n(4301)]
     WiderDoubts,

@@ -310,7 +310,7 @@ impl<H: Host> Processor<H> {
                 (attempt.launched, attempt.start_at) = (true, now);
                 ends.push(now + START_TIME);
                 // A restart must not carry a service past a revocation, or its credentials would outlast it.
-                let generation = self.uplink.view().generation(&attempt.row.tenant).min(attempt.row.launch.generation);
+                let generation = attempt.row.launch.generation;
                 self.blocking_jobs.push(BlockingJob::Launch(*id, attempt.row.clone(), generation));
             }
         }

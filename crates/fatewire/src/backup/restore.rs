@@ -25,7 +25,7 @@ use fatewire_wire::RackId;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Command, NewRegion, Quota, QuotaChange, Refusal, RegionName, Reply};
 use fatewire_wire::cut::NewCut;
-use fatewire_wire::pass::{EVERY_TENANT, generation_in, next_generation};
+use fatewire_wire::pass::{EVERY_TENANT, Generation, generation_in, next_generation};
 use fatewire_wire::restore::{Past, Record, STAGED, Staged, staged_in};
 use fatewire_wire::service::{NewService, Workload};
 use fatewire_wire::view::PartKind;
@@ -425,8 +425,9 @@ impl Restore {
     /// Gives the services of another cluster this one's generation of credentials, unless a revocation had ended theirs.
     fn adopt_generations(&self, SavedRack { rack, inventory, .. }: &mut SavedRack) {
         for SavedService { tenant, launch, .. } in &mut inventory.services {
-            let was_current = launch.generation >= generation_in(&inventory.generations, tenant);
-            launch.generation = if was_current { generation_in(&self.before[rack].generations, tenant) } else { 0 };
+            let was_current = launch.generation == generation_in(&inventory.generations, tenant);
+            launch.generation =
+                if was_current { generation_in(&self.before[rack].generations, tenant) } else { Generation::MAX };
         }
     }
 

@@ -267,9 +267,14 @@ impl Recovery {
                 let Some(first) = replicas.first().map(|id| peers.name(*id)) else {
                     return format!("{me} is catching up");
                 };
-                let plight = if *all_blank { "cannot begin a new log" } else { "has restarted and cannot catch up" };
+                let (plight, first_step) = match all_blank {
+                    true => {
+                        ("cannot begin a new log", "in a new cluster, run `fatewire up` on the other hosts; otherwise ")
+                    }
+                    false => ("has restarted and cannot catch up", ""),
+                };
                 format!(
-                    "{me} {plight} without {}; run `fatewire start {first}`, \
+                    "{me} {plight} without {}; {first_step}run `fatewire start {first}`, \
                      or if it is lost for good, `fatewire controller replace {first} --force`",
                     peers.list(replicas.iter().copied())
                 )
