@@ -8,6 +8,8 @@ Found by a model tester, and fixed by a model.
 
 **Fix.** The cgroup gets no swap, and the weight of one thread for each core. `memory` is enabled along with `cpu`. A task with `--memory` has its delegated cgroup emptied before it covers the file, and covers it again after any move of its own.
 
+**What failed.** Under the first version, `memory.memsw.limit_in_bytes` hid the cause of the kernel's kills, and `run` died of SIGKILL in silence. That version now gets a swappiness of 0, which was not tried with swap.
+
 **Cost.** A delegated cgroup's processes move to `fatewire-rest` for `--memory` too.
 
 **Tests.** Four scripts in `stock`, which run in the guest.

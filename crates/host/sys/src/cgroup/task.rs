@@ -65,7 +65,8 @@ impl TaskCgroups {
                 write_if_there(&folder, "cpu.weight", usual_weight()?)?;
             } else {
                 write(&folder, "memory.limit_in_bytes", bytes)?;
-                write_if_there(&folder, "memory.memsw.limit_in_bytes", bytes)?;
+                // A limit on memory and swap together would be met first, and leave no count of refusals here.
+                write(&folder, "memory.swappiness", 0)?;
                 // It may have inherited the setting with which a full cgroup hangs.
                 write(&folder, "memory.oom_control", 0)?;
             }
