@@ -20,6 +20,9 @@ It first refused for a page that its own blade could not read either. `restart-f
 Two of the simulator's first 1,600 seeds then held a move for ever, on one kept copy that lacked a page, while a second had it. So such a move now gives way to another live blade with a
 kept copy. If two have kept copies and neither has the page, they take turns until it is overwritten.
 
+A tester then found two holes. A restart of a disk-memory blade skipped its mirror in DRAM, which lacks pages if it was built during a read error, so that is read too. And `restart` waited for
+a held move, and took its retries for progress. It now ignores such a move, and retries are not counted.
+
 ## What it costs
 
 A move between disks reads its data a second time. A restart without a drain reads all mirrors on disks. A page that no copy will ever read holds its extent's move, and one of the pipeline's four

@@ -4,10 +4,12 @@
 
 **Cause.** The writeback's error waited for the next write. Repairs were counted when they were queued, and a disk-memory blade's scrub read the kernel's cache.
 
-**Fix.** Each lane asks its store for a failure four times a second. Every repair is read back, and pages that a copy lacks are tried again and shown in `status`. A disk-memory blade writes a
-repair to other slots until it can read it, and stops after a second. `scrub` fails if a blade with copies dies meanwhile. Reading the code also showed that a write which was still under way
+**Fix.** Each lane asks its store for a failure four times a second. Every repair is read back, and pages that a copy lacks are tried again and shown in `status`. A disk-memory blade keeps a
+repair in memory if it cannot read it back. `scrub` fails if a blade with copies dies meanwhile. Reading the code also showed that a write which was still under way
 at the periodic sync was never synced, so writes are now counted when they return.
 
-**Cost.** A disk-memory blade whose repair does not take holds its lane for up to a second.
+**Wrong first.** That blade first stopped if a repair did not take within a second. A tester showed that this lost the pages which only it had, during a read error that would have passed.
+
+**Cost.** Up to 256 MiB of memory. Below that, a disk that reads nothing keeps its blade, and pages written since the last scrub are not known to be bad.
 
 **Tests.** The scripts, and `a_repair_that_does_not_take_is_reported_until_it_has_been_read_back`.

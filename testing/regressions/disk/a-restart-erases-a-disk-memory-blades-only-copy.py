@@ -4,8 +4,6 @@ Promise: `restart` refuses a step that would lose a page (docs/cluster.md), as `
 
 A region's DRAM blade crashes while its mirror's disk fails all reads, so the new DRAM copy gets no page. The mirror is then restarted,
 and its disk is sound again. In MODE=sound that comes before the restart, which must then beat the next recheck. CONTROL=1 restarts nothing."""
-# expected to fail: `restart` of a disk-memory blade erases pages that only it holds, if a read error has kept them from a rebuilt DRAM copy.
-# loss: a region's pages that only a briefly unreadable disk holds
 
 import time
 

@@ -5,8 +5,6 @@ Promise: an acknowledged write "survives any single memory blade crash", and `se
 
 A region's DRAM blade crashes while its mirror's disk fails all reads, so the new DRAM copy gets no page. One page is overwritten, and the
 disk is sound again a few seconds later. CONTROL=1 overwrites nothing."""
-# expected to fail: If a DRAM blade crashes while its disk-memory mirror briefly cannot read, one write makes that mirror stop itself, and the region's other pages are lost.
-# loss: a region's pages that only a briefly unreadable disk holds
 
 import time
 

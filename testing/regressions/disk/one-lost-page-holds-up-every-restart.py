@@ -4,7 +4,6 @@ Promise: a wait for copies "gives up after a minute without progress" (docs/oper
 
 One blade dies while the other has a flipped bit, so one page is lost. The volume is rebuilt on a third blade. The dead one then
 returns with a new, empty disk, and a processor blade is restarted. CONTROL=1 flips no bit."""
-# expected to fail: If a volume has lost a page and its dead blade returns with an empty disk, a rebuild never ends, and `restart` of any part waits for ever.
 
 import shutil
 import subprocess

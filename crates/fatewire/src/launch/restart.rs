@@ -9,8 +9,9 @@ use anyhow::{Context, bail, ensure};
 use fatewire_cluster::lock;
 use fatewire_cluster::stop;
 use fatewire_config::{Config, Part};
-use fatewire_control_state::status::{PartHealth, Status};
+use fatewire_control_state::status::{PartHealth, RackStatus, Status};
 use fatewire_wire::command::Refusal;
+use fatewire_wire::switch::FlawKind;
 use fatewire_wire::view::PartKind;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::sync::Arc;
@@ -183,7 +184,9 @@ fn await_rebuilds(session: &mut Session, part: &Part, degraded: u64) -> anyhow::
     let rack = session.config.rack((part.kind != PartKind::Controller).then_some(part.rack))?;
     let mut status = session.current(rack, false)?;
     parts::wait(|| {
-        if !status.racks.iter().any(|rack| rack.rebuilding_groups > 0 || rack.degraded_groups > degraded) {
+        // A move that waits for unreadable pages may never end, and its group has all its copies.
+        let held = |rack: &RackStatus| rack.flaws.iter().filter(|it| it.kind == FlawKind::HoldsMove).count() as u64;
+        if !status.racks.iter().any(|rack| rack.rebuilding_groups > held(rack) || rack.degraded_groups > degraded) {
             return Ok(None);
         }
         let progress = parts::show_copying(&status);

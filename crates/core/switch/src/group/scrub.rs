@@ -93,7 +93,7 @@ impl Pass {
             untried.extend(corrupt.iter().map(|(bad, _)| (page, *bad)).filter(|it| !self.repairs.contains(it)));
             counts.repaired += readable.iter().filter(|(it, _)| self.repairs.contains(&(page, *it))).count() as u64;
             if readable.is_empty() {
-                // A restart keeps a disk's pages, and memory has no read error that passes. So it risks only what its blade can read.
+                // A storage blade keeps its pages, and DRAM has no read error that passes. So a restart risks only what its blade can read.
                 let is_restart = matches!(self.errand, Errand::Operator { without: Some(_) });
                 counts.differing += u64::from(!(is_restart && self.unsupplied.contains(&page)));
             } else {
@@ -156,7 +156,10 @@ impl Group {
 
     /// Notes that a repair has found no source for these pages.
     pub(super) fn repair_failed(&mut self, pages: &[CorruptPage]) {
-        for pass in self.passes.iter_mut().filter(|pass| !pass.repairs.is_empty()) {
+        // A disk-memory blade may yet read them, and loses them when it restarts.
+        let is_on_disk = |blade| self.replicas.iter().any(|it| it.is_on_disk && it.incarnation.part == blade);
+        let risks_them = |errand| matches!(errand, Errand::Operator { without: Some(blade) } if is_on_disk(blade));
+        for pass in self.passes.iter_mut().filter(|pass| !pass.repairs.is_empty() && !risks_them(pass.errand)) {
             pass.unsupplied.extend(pages.iter().map(|it| it.page));
         }
     }
@@ -212,7 +215,11 @@ impl Group {
         let FromBlade::Digests { call, end, digests } = answer else { return };
         let Some(pass) = self.passes.iter_mut().find(|pass| pass.call == Some(call)) else { return };
         let Some(asked) = pass.answers.get_mut(&from) else { return };
-        turn.shared.counters.checked += digests.len() as u64;
+        // Commands take this count for progress, which a retry is not.
+        let is_first = pass.errand == Errand::Target && self.rebuild.as_ref().is_some_and(|it| it.unread.is_none());
+        if is_first || pass.errand.is_operators() {
+            turn.shared.counters.checked += digests.len() as u64;
+        }
         *asked = Some((end, digests));
         if pass.answers.values().all(Option::is_some) {
             (pass.call, pass.idle_rounds) = (None, 0);

@@ -21,10 +21,13 @@ pub struct Scrubs {
     results: Vec<Scrubbed>,
 }
 
-/// Whether the group has a copy on `blade`, and would depend on a disk without that.
+/// Whether the group has a copy on `blade`, and a mirror that may lack pages, because it is on a disk or was built from one.
 fn has_mirror_on_disk(view: &View, row: &GroupRow, blade: PartId) -> bool {
     let mut mirrors = row.members.iter().filter(|it| it.part != blade).filter_map(|it| view.alive(*it));
-    row.has_member(blade) && mirrors.any(|mirror| row.floor.is_some() || mirror.is_on_disk)
+    row.has_member(blade)
+        && mirrors.any(|mirror| {
+            row.floor.is_some() || mirror.is_on_disk || view.parts.get(&blade).is_some_and(|it| it.is_on_disk)
+        })
 }
 
 impl Scrubs {

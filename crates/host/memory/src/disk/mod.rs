@@ -23,10 +23,6 @@ use std::time::{Duration, Instant};
 /// Freeing more pages than this would delay the lane's other replicas, so another thread does it.
 const PAGES_FREED_IN_LINE_MAX: usize = 1 << 16;
 
-/// A repair that cannot be read back is written to other slots, with these pauses, for this long. The blade then stops.
-const REWRITE_PAUSE: Duration = Duration::from_millis(50);
-const REWRITING_MAX: Duration = Duration::from_secs(1);
-
 /// An uncached read fetches this many pages together and then twice as many, until it has taken this long.
 const STEP_PAGES: usize = 8;
 const STEP_TIME: Duration = Duration::from_millis(25);
@@ -77,7 +73,8 @@ impl Store for DiskMemoryStore {
 pub struct DiskMemoryPages {
     file: Arc<SwapFile>,
     index: Index,
-    /// The pages that a full disk has not taken, until each is written again. They were on their way when it filled up.
+    /// The pages that a full disk has not taken, until each is written again. They were on their way when it filled up. Repairs that could not be
+    /// read back are here too.
     spilled: BTreeMap<u32, Box<Page>>,
     /// What has been written to pages that the disk could not read. They count as spilled, until the page is read or replaced.
     amendments: BTreeMap<u32, Amendment>,
@@ -174,22 +171,16 @@ impl Pages for DiskMemoryPages {
     }
 
     fn read_back(&mut self, pages: &[u32], images: &[Page]) -> Result<(), StoreError> {
-        let (began, mut unread) = (Instant::now(), Vec::from_iter(pages.iter().copied().zip(images)));
-        while !unread.is_empty() {
-            self.file.uncache(self.landed)?;
-            self.expect_reads(unread.iter().map(|(page, _)| *page));
-            unread.retain(|(page, _)| !matches!(self.read(*page), Ok(Content::Data(_))));
-            if !unread.is_empty() && began.elapsed() > REWRITING_MAX {
-                return Err(StoreError(
-                    "its disk cannot read what has just been written to it; replace the disk".into(),
-                ));
-            }
-            for (page, image) in &unread {
+        self.file.uncache(self.landed)?;
+        self.expect_copying(pages);
+        for (&page, image) in pages.iter().zip(images) {
+            // Stopping would lose every page that only this blade has, and the disk may yet read those.
+            if !matches!(self.read(page)?, Content::Data(_)) {
                 // The slot is never freed, so that no other page gets it.
-                self.index.set(*page, Place::NOWHERE);
-                self.write(*page, image)?;
+                self.index.set(page, Place::NOWHERE);
+                self.spilled.insert(page, Box::new(*image));
+                self.file.count_spilled(1)?;
             }
-            std::thread::sleep(REWRITE_PAUSE * u32::from(!unread.is_empty()));
         }
         Ok(())
     }
