@@ -8,6 +8,8 @@ Found by a model tester, and fixed by a model.
 
 **Fix.** They are sorted by their first round in the pool, and need room in every group that they are in. The time shares a word with the bell's number, which earlier releases read modulo their count.
 
-**Cost.** None.
+**What failed.** On busy cores the second job still went first once, probably because the first had yet to say that it queues. A new task now keeps its place until it has, for up to 10 s.
+
+**Cost.** A tenant's queue waits for the start of any earlier task's pager.
 
 **Tests.** `pool/a-job-from-an-older-process-jumps-the-queue.py`, `pool/the-queue-ignores-the-blades-cgroup.py`, and the tests in `queue.rs`.

@@ -64,7 +64,7 @@ pub(crate) struct Entry {
     pub is_in_cgroup: bool,
     /// See [`crate::Member::shared_cgroup`].
     pub shared_cgroup: u32,
-    /// See [`fatewire_wire::pool::Demand::expected`], and whether it has yet to start.
+    /// See [`fatewire_wire::pool::Demand::expected`], and whether it has yet to start. A queued task that expects nothing has yet to report.
     pub expected: i64,
     pub is_queued: bool,
     pub arrived: Arrival,

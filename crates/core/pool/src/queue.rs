@@ -45,7 +45,9 @@ pub(crate) fn starters(entries: &[(usize, Entry)], groups: &[Group], total: i64)
         let (task, own) =
             (entry(member), rooms.iter_mut().filter(|(members, _)| members.binary_search(member).is_ok()));
         let (tenant, own) = ((task.rack, task.tenant), Vec::from_iter(own.map(|(_, room)| room)));
-        let starts = !blocked.contains(&tenant) && own.iter().all(|room| room.loan(task) <= room.left.max(0));
+        let starts = task.expected > 0
+            && !blocked.contains(&tenant)
+            && own.iter().all(|room| room.loan(task) <= room.left.max(0));
         if starts {
             own.into_iter().for_each(|room| room.left -= room.loan(task));
         } else {
@@ -99,6 +101,11 @@ mod tests {
         let entries = Vec::from_iter([queued(1, 1, 40), queued(2, 2, 40), queued(3, 3, 40)].into_iter().enumerate());
         let group = |limit| [Group { members: vec![0, 1], limit, bound: Bound::Quota, is_hard: false }];
         assert_eq!([79, 80].map(|limit| starters(&entries, &group(limit), 1000)), [vec![0, 2], vec![0, 1, 2]]);
+    }
+
+    #[test]
+    fn a_task_that_has_yet_to_report_is_not_overtaken() {
+        assert_eq!(start(&[queued(1, 1, 0), queued(1, 2, 20), queued(2, 3, 20)]), [2]);
     }
 
     #[test]

@@ -8,6 +8,9 @@ use fatewire_wire::Time;
 use fatewire_wire::pool::{Bound, Demand, GAIN_MIN, Grant};
 use std::time::Duration;
 
+/// A new task keeps its place in the queue for this long, until it has said whether it queues.
+const FIRST_REPORT_WAIT: Duration = Duration::from_secs(10);
+
 pub(super) struct Seated {
     pub member: Member,
     /// Its place in the ledger, unless that is full.
@@ -15,6 +18,8 @@ pub(super) struct Seated {
     pub claim: Claim,
     /// When its first round was.
     arrived: Option<Arrival>,
+    /// Until when its first demand is waited for.
+    awaited: Option<Time>,
     /// What the ledger says of it.
     entry: Entry,
     grant: Grant,
@@ -44,6 +49,7 @@ impl Seated {
             place: inherited.map(|(place, _)| place),
             claim: entry.claim,
             arrived: inherited.map(|_| entry.arrived),
+            awaited: None,
             entry,
             grant,
             demand: Demand::default(),
@@ -61,7 +67,9 @@ impl Seated {
     /// Brings the claim up to date. Returns whether the seat must be read again after `period`.
     pub fn hear(&mut self, now: Time, period: Duration) -> bool {
         let seat = self.member.control_page.seat();
-        self.arrived = self.arrived.or(Some(Arrival::at(now)));
+        if self.arrived.is_none() {
+            (self.arrived, self.awaited) = (Some(Arrival::at(now)), Some(now + FIRST_REPORT_WAIT));
+        }
         let watch = |reported: Time| Some(period).filter(|_| now.since(reported) <= PATIENCE + period);
         if self.period.take_if(|_| watch(self.reported).is_none()).is_some() {
             seat.set_period(None);
@@ -74,6 +82,7 @@ impl Seated {
             seat.set_period(self.period);
         }
 
+        self.awaited.take_if(|end| self.reports > 0 || now >= *end);
         let (demand, cap, patience) = (&self.demand, signed(self.grant.cap), PATIENCE + 4 * period);
         // Until it has seen the last grant, it may use up any earlier one.
         let unconfirmed = if demand.obeyed == self.grant.serial { 0 } else { self.claim.held };
@@ -118,7 +127,7 @@ impl Seated {
     /// Writes the claim in the ledger, with the rest of `entry`.
     pub fn record(&mut self, ledger: &Ledger, entry: Entry) {
         let Member { pager, tenant, is_in_cgroup, shared_cgroup, .. } = self.member;
-        let is_queued = self.is_queued();
+        let is_queued = self.is_queued() || self.awaited.is_some();
         // It may have been resized since it started.
         let expected = signed(self.demand.expected.min(if is_queued { u64::MAX } else { self.demand.max }));
         let (claim, arrived) = (self.claim, self.arrived.unwrap_or_default());
