@@ -64,6 +64,8 @@ struct Report {
     terms: Terms,
     /// See [`Demand::expected`].
     expected: u64,
+    /// Whether the terms are only those with which it starts. They must not make a queued task count for less than it expects.
+    is_provisional: bool,
     /// The serial of the last grant that the pager has been told of.
     obeyed: u64,
     last: Demand,
@@ -84,8 +86,15 @@ fn is_fixed(terms: Terms) -> bool {
 
 impl Borrower {
     pub fn new(task: &Task, pager: Arc<Pager>, terms: Terms, expected: u64) -> Self {
-        let state =
-            Report { terms, expected, obeyed: 0, last: Demand::default(), busy_until: Instant::now() + BUSY }.into();
+        let state = Report {
+            terms,
+            expected,
+            is_provisional: true,
+            obeyed: 0,
+            last: Demand::default(),
+            busy_until: Instant::now() + BUSY,
+        }
+        .into();
         let reporter = Arc::new(Reporter { task: task.clone(), state });
         let watcher = Arc::downgrade(&reporter);
         pager.watch_demand(move |demand| watcher.upgrade().into_iter().for_each(|it| it.report(demand, true)));
@@ -98,7 +107,9 @@ impl Borrower {
         let is_new = std::mem::replace(&mut lock(&self.shared.loan).terms, terms) != terms;
         let lacks_thread = !is_fixed(terms) && self.thread.is_none();
         if is_new || lacks_thread {
-            lock(&self.shared.reporter.state).terms = terms;
+            let mut report = lock(&self.shared.reporter.state);
+            (report.terms, report.is_provisional) = (terms, false);
+            drop(report);
             self.shared.obey();
             ring(self.shared.reporter.seat().bell());
         }
@@ -111,7 +122,9 @@ impl Borrower {
 
     /// Confirms the grant of this serial, after the caller has applied a fixed cap that takes account of it.
     pub fn confirm(&self, serial: u64) {
-        lock(&self.shared.reporter.state).obeyed = serial;
+        let mut report = lock(&self.shared.reporter.state);
+        (report.obeyed, report.is_provisional) = (serial, false);
+        drop(report);
         self.shared.reporter.report(self.shared.pager.demand(), false);
     }
 
@@ -189,7 +202,7 @@ impl Reporter {
         let [least, used, wanted, held, outside] =
             [demand.least, demand.used, demand.wanted, demand.held, demand.outside]
                 .map(|pages| pages.max(0).cast_unsigned() * PAGE);
-        let max = terms.cap.max_bytes().unwrap_or(BYTES_MAX);
+        let max = terms.cap.max_bytes().unwrap_or(BYTES_MAX).max(if report.is_provisional { expected } else { 0 });
         let own = Demand { obeyed, max, limit: terms.limit, expected, ..Demand::default() };
         let new = if is_fixed(terms) {
             let step = (terms.limit / CAP_PER_STEP).max(FIXED_SLACK_BYTES);
