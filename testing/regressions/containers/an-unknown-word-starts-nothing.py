@@ -9,7 +9,7 @@ from harness import expect
 from regressions.containers.area import play
 
 LINES = [
-    ("--cgroup-manager", ["--cgroup-manager", "systemd", "create", "box"]),
+    ("--newer", ["--newer", "systemd", "create", "box"]),
     ("--new", ["exec", "--new", "value", "box", "true"]),
     ("clone", ["clone", "box"]),
     ("checkpoint", ["checkpoint", "--help"]),

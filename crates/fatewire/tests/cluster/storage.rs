@@ -175,6 +175,12 @@ fn folder(cluster: &Cluster, blade: &str) -> PathBuf {
 /// A drive under a running blade. The cluster is stopped before it is unmounted, or the blade would miss its files.
 struct OwnDrive<'a>(&'a Cluster, Drive);
 
+/// The blades are paused first, since one that noticed its dead drive would exit before it is killed.
+fn cut_power_to_blades(cluster: &Cluster, drives: &[OwnDrive<'_>]) {
+    BLADES.iter().for_each(|blade| cluster.pause(blade));
+    drives.iter().for_each(OwnDrive::cut_power);
+}
+
 impl OwnDrive<'_> {
     fn cut_power(&self) {
         self.1.cut_power();
@@ -259,7 +265,7 @@ fn a_task_whose_unflushed_writes_every_copy_lost_is_failed() {
     let mut writer = volume.client();
     writer.write(PAGES, 1).unwrap();
 
-    drives.iter().for_each(OwnDrive::cut_power);
+    cut_power_to_blades(&cluster, &drives);
     cluster.kill_all(&BLADES);
     drives.iter().for_each(OwnDrive::restore_power);
     for blade in &BLADES {
@@ -337,7 +343,7 @@ fn lose_power_everywhere(client: fn(&Volume<'_>) -> Client) {
     let black_out = || {
         let switch = cluster.with_role(Role::Active).name;
         cluster.with_role(Role::Standby);
-        drives.iter().for_each(OwnDrive::cut_power);
+        cut_power_to_blades(&cluster, &drives);
         cluster.kill_all(&[&switch, BLADES[0], BLADES[1]]);
         drives.iter().for_each(OwnDrive::restore_power);
         for part in [&switch, BLADES[0], BLADES[1]].iter() {
