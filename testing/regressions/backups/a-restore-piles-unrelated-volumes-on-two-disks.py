@@ -4,12 +4,13 @@ Promise: a restore "works into a new cluster", and a volume shares the pages of 
 (docs/backups.md).
 
 Four volumes lie on four disks, which are under two thirds full. They have nothing in common but 4 MiB of zeros that were written at their
-start, as in a file that a database has preallocated. They are backed up, and restored into a new cluster. CONTROL=1 writes no zeros."""
-# expected to fail: `restore` puts volumes that have one 4 MiB chunk in common on the same two blades, and fails if those disks fill, though others are empty.
+start, as in a file that a database has preallocated. They are backed up, and restored into a new cluster. CONTROL=1 writes no zeros.
+With MODE=half they have half of their chunks in common."""
+# variants: MODE=half
 
 import os
 
-from harness import CONTROL, MIB, Rack, main, need, own_mounts, sh
+from harness import CONTROL, MIB, MODE, Rack, main, need, own_mounts, sh
 from harness.disks import connect
 
 NAMES, DISKS = "abcd", [f"r0-disk{number}" for number in range(4)]
@@ -30,7 +31,7 @@ def test():
         old("volume", "create", name, "--size", "64MiB")
         disk = connect(old.export(name, "--name", name)[0])
         for at in range(40):
-            disk.pwrite(bytes(MIB) if at < 4 and not CONTROL else os.urandom(MIB), at * MIB)
+            disk.pwrite(bytes(MIB) if at < (20 if MODE == "half" else 4) and not CONTROL else os.urandom(MIB), at * MIB)
         disk.flush(), disk.shutdown(), old("stop", name)
     used = [100 - 100 * it.f_bavail // it.f_blocks for it in map(os.statvfs, map(old.folder, DISKS))]
     need(max(used) < 67, f"the disks are {used}% full")

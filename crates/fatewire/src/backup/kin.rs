@@ -34,13 +34,16 @@ impl<'a> Kin<'a> {
     }
 
     /// The volume of the same shape that has most of these `chunks`. A snapshot may have none unchanged, and yet most pages.
+    /// Any other must have half of them, since a clone stays on its source's blades.
     pub fn nearest(&self, volume: &NewRegion, chunks: &Chunks) -> Option<&Filled<'a>> {
         let holders =
             chunks.iter().filter_map(|(first, hash)| self.holders.get(&(&*volume.name.tenant, *first, *hash)));
         let mut votes = BTreeMap::<_, usize>::new();
-        for place in holders.chain(self.namesakes.get(&stem(volume)).filter(|_| !chunks.is_empty())) {
+        let namesake = self.namesakes.get(&stem(volume)).filter(|_| !chunks.is_empty());
+        for place in holders.chain(namesake) {
             *votes.entry(*place).or_default() += 1;
         }
+        votes.retain(|place, votes| Some(place) == namesake || 2 * *votes >= chunks.len());
         let is_alike =
             |it: &NewRegion| (it.bytes, &it.class, it.spread) == (volume.bytes, &volume.class, volume.spread);
         let alike = votes.into_iter().filter(|(place, _)| is_alike(self.filled[*place].volume));

@@ -573,15 +573,19 @@ impl Restore {
             recipient: None,
             ignores_journal: false,
         };
-        let old = match base.map(|it| (it, self.session.commit_patiently(rack, &Command::Cut(clone(it))))) {
-            Some((base, Ok(_))) => base.chunks,
-            Some((_, Err(error))) if !matches!(error.downcast_ref(), Some(Refusal::Full(_))) => return Err(error),
-            _ => {
-                self.session.commit(rack, Command::Create(NewRegion { name: working(name), ..new.volume.clone() }))?;
-                &blank
+        match base.map(|it| (it, self.session.commit_patiently(rack, &Command::Cut(clone(it))))) {
+            Some((base, Ok(_))) => {
+                if pages::load(&self.session.config, (rack, name), &self.archive, base.chunks, new.chunks).is_ok() {
+                    return Ok(());
+                }
+                // Its disks may have filled. Any other fault shows again below.
+                clear(&mut self.session, rack, |it| it == name)?;
             }
-        };
-        pages::load(&self.session.config, (rack, name), &self.archive, old, new.chunks)
+            Some((_, Err(error))) if !matches!(error.downcast_ref(), Some(Refusal::Full(_))) => return Err(error),
+            _ => {}
+        }
+        self.session.commit(rack, Command::Create(NewRegion { name: working(name), ..new.volume.clone() }))?;
+        pages::load(&self.session.config, (rack, name), &self.archive, &blank, new.chunks)
     }
 
     /// Puts `volumes` in place, and records which `services` are left and whether the command has ended.
