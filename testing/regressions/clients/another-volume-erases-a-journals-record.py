@@ -4,8 +4,6 @@ Promise: snapshots and backups wait for a journal's end (docs/storage.md).
 
 A writer of volume `old` is killed, so its last commit is only in the write-ahead log. Its folder is renamed, as in a new release, and
 volume `new` is written in a fresh folder of the same name. `old` is then cloned. CONTROL=1 gives the fresh folder another name."""
-# expected to fail: If a `--map` database's folder is renamed while it has a journal, and another volume is then written at the old path, the rack forgets that journal, and clones and backups lack its commits.
-# loss: commits that are only in a forgotten write-ahead log
 
 import sqlite3
 

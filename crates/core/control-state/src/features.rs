@@ -118,7 +118,7 @@ pub enum Feature {
     /// restored or replaced may not come to share another tenant's user. A held rack moves nothing.
     #[n(4301)]
     WiderDoubts,
-    /// A journal's place belongs to one volume of its tenant. A service that may need a mount does not leave that for lack of room.
+    /// A service that may need a mount does not leave that for lack of room.
     /// The host of a volume's last mount is recorded.
     #[n(4400)]
     OwnPlaces,

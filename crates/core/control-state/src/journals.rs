@@ -3,7 +3,7 @@
 //! A cut waits for a moment at which none of its sources needs a journal. From then until it is taken, writers wait for the cut.
 
 use crate::state::RegionKind;
-use crate::{CommandResult, Feature, Rack, invalid};
+use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::cut::{CutEnd, CutRow, NewCut};
 use fatewire_wire::era::{JOURNAL_UNKNOWN, WENT_BACK};
@@ -47,18 +47,6 @@ impl Rack {
             return Ok(());
         }
         let is_being_cut = self.view().cuts.values().any(|row| concerns(row, region) && !row.awaits_journals());
-        // Its first lock has shown that no other database has a journal there. A tenant's word counts only for its own.
-        if matches!(journal, Journal::Begun | Journal::Kept) && self.has(Feature::OwnPlaces) {
-            let is_rival = |id: &RegionId| {
-                *id != region
-                    && self.state.regions.get(id).is_some_and(|it| it.tenant == self.state.regions[&region].tenant)
-            };
-            let stale = self.state.journals.iter().filter(|(id, (other, _))| is_rival(id) && *other == place);
-            for id in Vec::from_iter(stale.map(|(id, _)| *id)) {
-                self.state.journals.remove(&id);
-                self.review_cuts(id);
-            }
-        }
         // A seal records its doubt only for volumes.
         let may_have_forgotten =
             self.state.roll.sure_users.is_some() && self.state.regions[&region].kind != RegionKind::Volume;
