@@ -12,6 +12,8 @@ Counting a slot once would not have done: a page that is evicted before its othe
 
 **What failed.** Pages were first compared only within a family of forks. The spaces of a service that has moved have none, so its workers were still ended in three runs of five.
 
+Under load, the locked fork was still ended once in three runs. By reading, a child that was being forked or was exiting could not be read, and its pages then counted as its own. They no longer count. No test hits that moment on purpose.
+
 **Cost.** Zeros that a program has really written count only while they are pinned, or against the cgroup. A program within a sixteenth of its limit pages a little. A container that outgrows its limit is now always ended whole, where under a cap above the limit the kernel used to kill one process.
 
 **Tests.** `use/memory-max-kills-a-service-that-reads-forked-pages.py`, and in `pool`, `guessed-pages-pass-the-memory-limit.py`, `a-fork-counts-locked-memory-twice.py` and `a-limit-counts-only-what-the-program-would-have-natively.py`.

@@ -73,6 +73,11 @@ impl Holder {
         }
     }
 
+    /// Whether its process is still being forked, or is ending. Its pages cannot be read then, and are its parent's or about to go.
+    fn is_passing(&self) -> bool {
+        matches!(self, Self::Space(space) if space.process.get().is_none_or(|id| proc::is_dying(proc::live_thread(*id))))
+    }
+
     /// Reads a page, if it is local and may be inspected. `memory` keeps a process's file open. This never waits for a fault.
     fn read(&self, page: u64, memory: &mut Option<File>) -> Option<[u8; PAGE_BYTES]> {
         let mut data = [0; PAGE_BYTES];
@@ -119,6 +124,7 @@ impl Sample<'_> {
                 match holder.read(page, &mut memory) {
                     Some(data) if data == ZEROS[..PAGE_BYTES] && entry.state() != State::Pinned => {}
                     Some(data) => contents.push((page, self.pager.ledger.key.digest(&data).0)),
+                    None if holder.is_passing() => break,
                     // It has just left, or else its process forbids inspection.
                     None => self.contents += usize::from(holder.with_table(|table| table.get(page).is_local())),
                 }
