@@ -2,6 +2,7 @@
 
 Ten seconds later the DRAM blade crashes, or with MODE=restart is restarted. MODE=whole writes whole pages. CONTROL=1 leaves the disk sound.
 """
+# variants: MODE=restart
 # id: disk-2 at 27a980e6
 
 import time

@@ -2,6 +2,7 @@
 
 The volume has three copies, or with MODE=two it has two. CONTROL=1 leaves the disk sound.
 """
+# variants: MODE=two
 # id: disk-6 at 27a980e6
 
 from bad_disks import EVERYTHING, DiskRack, fill

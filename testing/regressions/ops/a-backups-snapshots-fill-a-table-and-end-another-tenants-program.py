@@ -13,7 +13,7 @@ Cause (read): the backup's tenant is exempt from the shares, and may take every 
 
 CONTROL=1 takes no backup."""
 # id: ops-17 at 27a980e6
-# expected to fail: A backup ends another tenant's growing program.
+# expected to fail: If a backup's snapshots fill the switch's table of groups, another tenant's growing program is ended.
 
 import sys
 

@@ -1,4 +1,4 @@
-# expected to fail: When a memory cgroup that is smaller than the cap has the kernel kill a paged worker, the kernel can kill its parent or `run` too.
+# expected to fail: When a memory cgroup that is smaller than the cap has the kernel kill a paged worker, the kernel can kill its parent or `run` too, or the task can crawl or hang.
 # race: the pager must be filling a page of the worker as that is killed
 """Eighty workers in turn outgrow a memory cgroup of 128 MiB, under a cap that is larger. Natively the kernel kills each, and
 their parent goes on. `run` is in the cgroup, or with INSIDE=program only its program is, as a container's would be.
@@ -28,7 +28,7 @@ def test():
         enter, inner = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group)], []
         (inner if CONTROL or os.environ.get("INSIDE") else rack.wrapper).extend(enter)
         status, output = finish(rack.run(None if CONTROL else "256MiB", *inner, sys.executable, "-c", PROGRAM), 50)
-    need(status in (0, -9, 123), f"status {status}: {output}")
+    need(status in (0, -9, 123, None), f"status {status}: {output}")
     return status != 0, f"the parent ended with status {status}, after {len(output.split())} workers had been killed"
 
 

@@ -9,7 +9,7 @@ new JVM locks and closes every file there to find stale ones. Natively those ste
 `openat`, with the lock held, until its pager gets a core.
 """
 # id: pool-2 at 27a980e6
-# expected to fail: Traced JVMs exit with 0 and print a warning before the right sums.
+# expected to fail: Of traced JVMs that start together, one or two in 100 print a warning about their `hsperfdata` file on stdout. `-XX:+PerfDisableSharedMem` avoids it.
 # loss: wrong answer
 # race: it needs two JVMs in the same few instructions
 

@@ -5,7 +5,8 @@ Cause (read): the heir is a new process, and Linux cannot set those clocks. Sayi
 CONTROL=1 does not move.
 """
 # id: report-12 at 27a980e6
-# expected to fail: CPU clocks go back to zero.
+# expected to fail: A move sets a service's clocks of processor time back to zero, since Linux cannot set them.
+# loss: a wrong reading of a clock
 # one way: a movable service is always traced
 
 from moved import check, run

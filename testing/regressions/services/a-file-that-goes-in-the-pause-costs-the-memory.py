@@ -1,6 +1,6 @@
 """A service has a log of its host open, which is rotated once the source of its move is gone. It must keep its memory.
 With MODE=owner it has a pipe signal its parent instead. CONTROL=1 does neither."""
-# expected to fail: If another program renames, replaces or deletes a service's open file of the host, or takes its port, after the move has checked that, the service starts again with empty memory. So it does if it has named a process outside itself with `F_SETOWN`. `move` says so.
+# expected to fail: If another program renames, replaces or deletes a moving service's open file on its old host, after the move has checked that, the service starts again with empty memory. So it does if a pipe of its own signals an outside process by `F_SETOWN`. `move` says so.
 # loss: the memory of a service
 # variants: MODE=owner
 # one way: a movable service is always traced

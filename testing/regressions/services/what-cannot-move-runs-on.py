@@ -5,6 +5,8 @@ CONTROL=1 gives them nothing of the kind."""
 # variants: MODE=kernel MODE=host
 # one way: a movable service is always traced
 
+import socket
+
 from harness import CONTROL, MODE, Rack, eventually, main, own_network
 from moves.servers import CLASS, use_criu
 
@@ -24,6 +26,8 @@ OBSTACLES = {
     "not of one of its own processes": "kept = open(f'/proc/{os.getppid()}/stat')",
     "no longer there": "gone = os.dup2(0, 99); kept = open('/proc/self/fdinfo/99'); os.close(gone)",
 }
+# This one must move, though its listener could not be bound again.
+HELD_PORT = "kept = socket.socket(); kept.bind(('', 7100)); kept.listen(); peer = socket.create_connection(('127.0.0.1', 7100)); kept.accept()[0].close(); peer.close()"
 PROGRAM = """import ctypes, fcntl, itertools, mmap, os, select, signal, socket, struct, tempfile, threading, time
 heap = bytearray(os.urandom(1 << 20) * 40)
 def work():
@@ -53,6 +57,16 @@ def test():
             outcome = moved.returncode, cause in moved.stderr, rack.task("stuck")["pid"] == pid, set(lines())
             if outcome != ((0, False, False, {"40"}) if CONTROL else (1, True, True, {"40"})):
                 wrong.append(f"{cause}: {outcome} {moved.stderr}")
+            rack("stop", "stuck")
+        if not MODE:
+            program = ["/usr/bin/python3", "-uc", PROGRAM.format(HELD_PORT)]
+            rack("run", "--detach", "--name", "stuck", "--fate", "svc", "--local", "32MiB", "--", *program, cwd=rack.root)
+            eventually("its first line", lambda: len(lines()) > 0)
+            moved, count = rack.fw("move", "stuck", check=False), len(lines())
+            eventually("two more lines", lambda: len(lines()) > count + 1)
+            socket.create_connection(("127.0.0.1", 7100)).close()
+            if moved.returncode or set(lines()) != {"40"} or rack("logs", "stuck").split()[::2].count("0") != 1:
+                wrong.append(f"a listener whose port a closed connection holds: {moved.stderr}")
             rack("stop", "stuck")
         rack("run", "--detach", "--name", "humble", "--fate", "svc", "--local", "32MiB", "--user", "nobody", "--", "sleep", 1000, cwd="/")
         if "does not run as root" not in (said := rack.fw("move", "humble", check=False).stderr):

@@ -10,7 +10,7 @@ one mirror. With three copies on four blades it has one place, and `rebuild_targ
 `capacity` foresees it, but `region create` does not ask.
 """
 # id: size-3 at 27a980e6
-# expected to fail: A rack takes regions that leave no room to rebuild a blade, so some stay degraded.
+# expected to fail: A rack with classes of two and of three copies takes regions that leave no room to rebuild a blade, so some stay degraded.
 
 from harness import CONTROL, Rack, main, need, wait
 

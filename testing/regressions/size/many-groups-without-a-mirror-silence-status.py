@@ -11,7 +11,7 @@ crates/core/control-state/src/rebuild.rs). Queries use a second copy of the rack
 crates/host/controller/src/raft/machine.rs). The command takes the late answer for a lost majority.
 """
 # id: size-5 at 27a980e6
-# expected to fail: `status` takes 8 to 10 s and says that no controller majority is reachable, while tasks are admitted. `up` says the same, once for 42 s.
+# expected to fail: With tens of thousands of groups that lack a mirror, `status` takes 10 s and `up` longer, and both wrongly say that no controller majority is reachable.
 # alone: its replicas need whole cores to keep their leader at this size
 
 import time

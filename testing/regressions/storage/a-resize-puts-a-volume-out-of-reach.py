@@ -2,6 +2,7 @@
 
 Here it grows to 128 TiB at once, on blades of that size. In MODE=steps a spread one grows to a few GiB in small steps. CONTROL=1 grows
 it a tenth as much."""
+# alone: the controller's replicas need whole cores to keep their leader through commands of this size
 # variants: MODE=steps
 
 from harness import CONTROL, MIB, MODE, Rack, main, say

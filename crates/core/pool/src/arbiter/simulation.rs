@@ -283,7 +283,7 @@ fn the_total_and_the_floors_hold_under_any_faults_and_all_floors_are_met_after_t
     for seed in 0..40 {
         let mut world = World::new(seed, 1 + usize::try_from(seed).unwrap() % 4);
         world.interleaves = true;
-        for _ in 0..150 {
+        for _ in 0..200 {
             world.strike();
             let gap = world.random.random_range(0..60);
             world.run(gap);
