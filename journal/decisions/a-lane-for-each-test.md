@@ -34,3 +34,8 @@ The first forecast was 61 minutes, because over 300 tests had no record and coun
 | `leases-6` | Not repeated. The cause is still unknown. |
 
 [Full runs](../checks/full-runs.md) lists each run since.
+
+## Tests that only wait
+
+With 250 more scripts, the forecast passed an hour. A test that is recorded at a third of a core or less, and is not marked `timing`, now takes half a lane and still sees its four cores.
+Those are mostly waits for a timeout. They have passed under `--dense`, which packs four of them there.

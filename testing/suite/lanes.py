@@ -1,7 +1,7 @@
 """Decides which test runs next, and on which cores.
 
 The cores are split into lanes of four. A test sees all the cores of its lane, so that its threads really run at once.
-A test of real processes has a lane to itself, unless a denser packing is asked for.
+A test of real processes has a lane to itself, unless it only waits or a denser packing is asked for.
 """
 
 from dataclasses import dataclass, field
@@ -17,6 +17,8 @@ LANE_CORES = 4
 HEADROOM = 2
 # The fewest cores that a test reserves.
 LEAST = 1
+# A test that keeps no more cores than this busy only waits, and two such share a lane.
+WAITING = 0.3
 
 
 @dataclass(frozen=True)
@@ -53,8 +55,8 @@ class Lane:
 class Packing(Enum):
     """Which tests of real processes share a lane. Those marked `timing` never do."""
 
-    APART = auto()  # None do, and one lane's cores stay free for the kernel and the runner.
-    DENSE = auto()  # Those that mostly wait do.
+    APART = auto()  # Only those that wait do, and one lane's cores stay free for the kernel and the runner.
+    DENSE = auto()  # Any do whose load fits.
     CROWDED = auto()  # All do, so that each is the others' load.
 
 
@@ -75,8 +77,10 @@ class Queue:
         return self.costs.get(case.name, UNKNOWN)
 
     def need(self, case: Case, lane: Lane) -> float:
-        if "timing" in case.marks or (self.packing is Packing.APART and not case.is_unit):
+        if "timing" in case.marks:
             return len(lane.cores)
+        if self.packing is Packing.APART and not case.is_unit:
+            return len(lane.cores) / (2 if self.cost(case).cores <= WAITING else 1)
         most = len(lane.cores) / 2 if self.packing is Packing.CROWDED else len(lane.cores)
         return min(most, max(LEAST, HEADROOM * self.cost(case).cores))
 

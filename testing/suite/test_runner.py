@@ -98,14 +98,20 @@ def test_the_longest_starts_first_and_only_tests_that_wait_share_cores() -> None
     ]
 
 
-def test_by_default_only_unit_tests_share_a_lane_and_one_lane_stays_free() -> None:
+def test_by_default_a_busy_test_has_its_own_lane_and_one_lane_stays_free() -> None:
     kinds = {"a": "script", "fatewire/cluster::b": "rust", "c": "script", "d/lib::d": "rust", "e/lib::e": "rust"}
-    costs = dict.fromkeys(kinds, Cost(1, 0))
+    costs = dict.fromkeys(kinds, Cost(1, 0.5))
     queue = Queue([Case(name, kind, []) for name, kind in kinds.items()], costs, [*range(12)], Packing.APART)
     assert list(rounds(queue)) == [
         [("a", 4, 7), ("fatewire/cluster::b", 8, 11)],
         [("c", 4, 7), ("d/lib::d", 8, 11), ("e/lib::e", 8, 11)],
     ]
+
+
+def test_by_default_two_tests_that_only_wait_share_a_lane_unless_they_are_timed() -> None:
+    waiting = [*(Case(name, "script", []) for name in "abc"), Case("d", "script", [], marks={"timing": "it is"})]
+    queue = Queue(waiting, dict.fromkeys("abcd", Cost(1, 0.1)), [*range(4)], Packing.APART)
+    assert [len(started) for started in rounds(queue)] == [2, 1, 1]
 
 
 def test_a_busy_test_is_admitted_beside_its_own_copy() -> None:
