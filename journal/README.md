@@ -234,12 +234,14 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A review of the links' records](checks/a-review-of-the-links-records.md)
 - [A second reading of moves and of a cold start's opening](checks/a-second-reading-of-moves-and-the-opening.md)
 - [A second reading of the pool's last changes](checks/a-second-reading-of-the-pools-last-changes.md)
+- [A second reading of the replaced tests](checks/a-second-reading-of-the-replaced-tests.md)
 - [A test looked before the pager had attached](checks/a-test-looked-before-the-pager-had-attached.md)
 - [A tester of drains, mapped databases and dead mounts](checks/a-tester-of-drains-and-mapped-databases.md)
 - [A tester of moves and of a task's own limits](checks/a-tester-of-moves-and-limits.md)
 - [A tester of narrow filters, turns and the queue](checks/a-tester-of-narrow-filters-turns-and-the-queue.md)
 - [A tester of the clients at 0.8](checks/a-tester-of-the-clients-at-0-8.md)
 - [A tester of the core, at 0.8](checks/a-tester-of-the-core-at-0-8.md)
+- [A tester of the first fixes of 0.8](checks/a-tester-of-the-first-fixes-of-0-8.md)
 - [A tester of the operator's tools, at 0.8](checks/a-tester-of-the-operators-tools-at-0-8.md)
 - [A tester of the pool, refills and shared tables](checks/a-tester-of-the-pool.md)
 - [An outside check of copies, eras and handovers](checks/an-outside-check-of-copies-eras-and-handovers.md)
@@ -331,6 +333,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [`down` and `up` harmed other hosts, racks and clusters](bugs/commands/down-and-up-across-hosts.md)
 - [`down` blamed a starting storage blade for an earlier crash](bugs/commands/down-blamed-a-starting-blade-for-a-crash.md)
 - [`down` during `restart` left a part drained (services-2)](bugs/commands/down-during-a-restart-left-a-drain.md)
+- [`down` ended another host's task that dies with any copy](bugs/commands/down-ended-a-task-that-dies-with-any-copy.md)
 - [`down` ends another host's task that dies with any copy (down-ends-another-hosts-task-that-dies-with-any-copy)](bugs/commands/down-ends-another-hosts-task-that-dies-with-any-copy.md)
 - [`down` guessed about other hosts (ops-1, late-6)](bugs/commands/down-guessed-about-other-hosts.md)
 - [`down` hid a failed sync (down-1)](bugs/commands/down-hid-a-failed-sync.md)
@@ -365,6 +368,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A forgotten move of a switch](bugs/controller/a-forgotten-move-of-a-switch.md)
 - [A forgotten resize passed the quota (control-7)](bugs/controller/a-forgotten-resize-passed-the-quota.md)
 - [A forgotten vote (K15)](bugs/controller/a-forgotten-vote.md)
+- [A leader with a hung disk took a follower's vote](bugs/controller/a-hung-leader-took-a-followers-vote.md)
 - [A late leap (controller-1, controller-14, K15)](bugs/controller/a-late-leap.md)
 - [A left-out rack lost its log (recover-8, fifth-3)](bugs/controller/a-left-out-rack-lost-its-log.md)
 - [A lone replica rolls back (controller-4)](bugs/controller/a-lone-replica-rolls-back.md)
@@ -490,6 +494,8 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: links
 
 - [A blade behind a small MTU kept rejoining (links-2)](bugs/links/a-blade-behind-a-small-mtu-kept-rejoining.md)
+- [A blink of the carrier killed a host](bugs/links/a-blink-of-the-carrier-killed-a-host.md)
+- [A cut-off disk was called slow](bugs/links/a-cut-off-disk-was-called-slow.md)
 - [A cut shorter than silence kills a hosts blades](bugs/links/a-cut-shorter-than-silence-kills-a-hosts-blades.md)
 - [A drain over a slow link loses an unmirrored region](bugs/links/a-drain-over-a-slow-link-loses-an-unmirrored-region.md)
 - [A drain that only just fits never ends (links-6)](bugs/links/a-drain-that-only-just-fits-never-ends.md)
@@ -497,8 +503,12 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A power cut stalls a crowded rack for ten seconds (links-8)](bugs/links/a-power-cut-stalls-a-crowded-rack-for-ten-seconds.md)
 - [A rebuild over a slow link loses its regions](bugs/links/a-rebuild-over-a-slow-link-loses-its-regions.md)
 - [A rejected dial spun at real-time priority (links-14)](bugs/links/a-rejected-dial-spun.md)
+- [A restart in place leaked links](bugs/links/a-restart-in-place-leaked-links.md)
 - [A switch behind a small MTU gave up the sound mirror (links-7)](bugs/links/a-small-mtu-cost-the-sound-mirror.md)
 - [A takeover forgot a handover (links-4, library-16)](bugs/links/a-takeover-forgot-a-handover.md)
+- [A takeover waited for a trial that could not change it](bugs/links/a-takeover-waited-for-a-needless-trial.md)
+- [Leases changed their length at every burst](bugs/links/leases-changed-their-length-at-every-burst.md)
+- [Load made the busiest blade slow](bugs/links/load-made-the-busiest-blade-slow.md)
 - [Tasks hung behind a small MTU while `status` said `healthy` (links-3)](bugs/links/lost-pages-under-healthy.md)
 - [No takeover from a switch that tasks cannot dial (links-13)](bugs/links/no-takeover-from-a-switch-that-tasks-cannot-dial.md)
 - [One cut kills a blade twice (links-5)](bugs/links/one-cut-kills-a-blade-twice.md)
@@ -513,7 +523,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A drain that does not fit ends a program (memory-5)](bugs/memory/a-drain-that-does-not-fit-ends-a-program.md)
 - [A move off a slow blade adds a way to die (memory-7)](bugs/memory/a-move-off-a-slow-blade-adds-a-way-to-die.md)
 - [A rebuild from a slow disk loses its regions](bugs/memory/a-rebuild-from-a-slow-disk-loses-its-regions.md)
+- [A restart erases a disk-memory blade's only copy (a-restart-erases-a-disk-memory-blades-only-copy)](bugs/memory/a-restart-erases-a-disk-memory-blades-only-copy.md)
 - [A small write zeroed the rest of its page (memory-1)](bugs/memory/a-small-write-zeroed-its-page.md)
+- [A write during a passing read error stops the last copy (a-write-during-a-passing-read-error-stops-the-last-copy)](bugs/memory/a-write-during-a-passing-read-error-stops-the-last-copy.md)
 - [An escaped mount hid a cgroup](bugs/memory/an-escaped-mount-hid-a-cgroup.md)
 - [Briefly open files in a tmpfs were not seen (K18)](bugs/memory/briefly-open-files-in-a-tmpfs-were-not-seen.md)
 - [Deep reads lose a region whose copy is on disk](bugs/memory/deep-reads-lose-a-region-whose-copy-is-on-disk.md)
@@ -546,16 +558,20 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A mount's requests timed out](bugs/mounts/a-mount-timed-out.md)
 - [A resize dropped a volume's locks](bugs/mounts/a-resize-dropped-locks.md)
 - [Restarting a mount's processor failed its user's whole domain (admin-12)](bugs/mounts/a-restart-failed-a-mount-user-s-domain.md)
+- [A restored database is refused its own journal (a-restored-database-is-refused-its-own-journal)](bugs/mounts/a-restored-database-is-refused-its-own-journal.md)
 - [A service was placed away from its mount](bugs/mounts/a-service-was-placed-away-from-its-mount.md)
 - [A service's `PATH` hid the mount's tools](bugs/mounts/a-services-path-hid-the-tools.md)
+- [A stale record admits another volume's journal (a-stale-record-admits-another-volumes-journal)](bugs/mounts/a-stale-record-admits-another-volumes-journal.md)
 - [One stuck mount hung every cluster on its host](bugs/mounts/a-stuck-mount-hung-every-cluster.md)
 - [A volume that is taken back gets a later log](bugs/mounts/a-volume-taken-back-gets-a-later-log.md)
 - [An interrupted format left a volume that could not be mounted](bugs/mounts/an-interrupted-format.md)
 - [An interrupted growth erased later data](bugs/mounts/an-interrupted-growth-erased-later-data.md)
 - [An old format's mark erased later data](bugs/mounts/an-old-formats-mark-erased-later-data.md)
 - [An old growth's log was replayed over later files](bugs/mounts/an-old-growths-log-was-replayed.md)
+- [An old seal admits any journal (an-old-seal-admits-any-journal)](bugs/mounts/an-old-seal-admits-any-journal.md)
 - [An overlay answers from a stopped mount](bugs/mounts/an-overlay-answers-from-a-stopped-mount.md)
 - [An unseen `truncate` erased a volume](bugs/mounts/an-unseen-truncate-erased-a-volume.md)
+- [Another volume erases a journal's record (another-volume-erases-a-journals-record)](bugs/mounts/another-volume-erases-a-journals-record.md)
 - [A bind above nested mounts kept hidden copies](bugs/mounts/bind-above-nested-mounts-kept-hidden-copies.md)
 - [Binds kept or lost inner mounts when the outer one was replaced](bugs/mounts/binds-kept-or-lost-inner-mounts.md)
 - [`cp` of a sparse image left old data in the holes](bugs/mounts/cp-leaves-old-data-in-holes.md)
@@ -589,6 +605,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: move
 
 - [A drain emptied a service that could move](bugs/move/a-drain-emptied-a-service-that-could-move.md)
+- [A failed restore cost the memory](bugs/move/a-failed-restore-cost-the-memory.md)
 - [A kept volume was given away](bugs/move/a-kept-volume-was-given-away.md)
 - [A move dropped sandboxes, or could not take a program back](bugs/move/a-move-dropped-sandboxes-or-could-not-take-a-program-back.md)
 - [A move paused with much memory local](bugs/move/a-move-paused-with-much-memory-local.md)
@@ -596,6 +613,8 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A moved service lost its credentials](bugs/move/a-moved-service-lost-its-credentials.md)
 - [A moved volume changed its device number](bugs/move/a-moved-volume-changed-its-device.md)
 - [A move's saved state had no version](bugs/move/a-moves-saved-state-had-no-version.md)
+- [A second move is refused for an inner connection (a-second-move-is-refused-for-an-inner-connection)](bugs/move/a-second-move-is-refused-for-an-inner-connection.md)
+- [A second move was refused for an inner connection](bugs/move/a-second-move-was-refused-for-an-inner-connection.md)
 - [A service that spawned could not move](bugs/move/a-service-that-spawned-could-not-move.md)
 - [Clocks skipped or leapt in a move](bugs/move/clocks-skipped-or-leapt-in-a-move.md)
 - [Commands ignored a move under way](bugs/move/commands-ignored-a-move-under-way.md)
@@ -627,6 +646,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A limit on processor time kills `run` (guest-6, open)](bugs/pager/a-limit-on-processor-time-kills-run.md)
 - [A look used up an exec's former id](bugs/pager/a-look-used-up-an-execs-former-id.md)
 - [A looped robust list held up the tracer (trace-14)](bugs/pager/a-looped-robust-list-held-up-the-tracer.md)
+- [A page in swap was taken for absent](bugs/pager/a-page-in-swap-was-taken-for-absent.md)
 - [A process that has forked waits for a turn (gate-7)](bugs/pager/a-process-that-has-forked-waits-for-a-turn.md)
 - [A refused discard zeroes remote pages](bugs/pager/a-refused-discard-zeroes-remote-pages.md)
 - [A reset read as the end of the stream (tracer-1)](bugs/pager/a-reset-read-as-the-end-of-the-stream.md)
@@ -646,6 +666,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A local page that had vanished read as zeros](bugs/pager/a-vanished-page-read-as-zeros.md)
 - [A weak digest could skip a store](bugs/pager/a-weak-digest-could-skip-a-store.md)
 - [A woken `run` missed its job's stop](bugs/pager/a-woken-run-missed-its-jobs-stop.md)
+- [An allocation beside an `mprotect` hung](bugs/pager/an-allocation-beside-an-mprotect-hung.md)
 - [An automatic cap fell into a short host](bugs/pager/an-automatic-cap-fell-into-a-short-host.md)
 - [An automatic cap met the quota](bugs/pager/an-automatic-cap-met-the-quota.md)
 - [An ended child kept its files (tracer-13)](bugs/pager/an-ended-child-kept-its-files.md)
@@ -658,6 +679,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [An `mremap` that failed once](bugs/pager/an-mremap-that-failed-once.md)
 - [An old signal excused a crash (access-12)](bugs/pager/an-old-signal-excused-a-crash.md)
 - [A process that opened a task's shared memory read zeros](bugs/pager/an-opener-of-shared-memory-read-zeros.md)
+- [An unlimited stack stopped the heap](bugs/pager/an-unlimited-stack-stopped-the-heap.md)
 - [Another thread took the ignored signal (tenant-5; tracer-19 and trace-1 are open)](bugs/pager/another-thread-took-the-ignored-signal.md)
 - [Attaching a marked segment (shmem-5, shmem-5b, shmem-6, shmem-9, shmem-12, shmem-18, shmem-19, K3)](bugs/pager/attaching-a-marked-segment.md)
 - [Borrowing changed a call's result](bugs/pager/borrowing-changed-a-calls-result.md)
@@ -671,6 +693,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Five fixes of the tracer that broke something (resume-1, resume-3, resume-4, resume-7, resume-8)](bugs/pager/five-fixes-of-the-tracer-that-broke-something.md)
 - [Forked workers stored their pages again](bugs/pager/forked-workers-stored-their-pages-again.md)
 - [Forking workers filled the private region](bugs/pager/forking-workers-filled-the-private-region.md)
+- [Forks of a large process ended its task](bugs/pager/forks-of-a-large-process-ended-its-task.md)
 - [Former guard pages stayed unmapped](bugs/pager/former-guard-pages-stayed-unmapped.md)
 - [Former guard pages were freed unseen](bugs/pager/former-guard-pages-were-freed-unseen.md)
 - [Freeing memory cut a grace short](bugs/pager/freeing-memory-cut-a-grace-short.md)
@@ -684,8 +707,10 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Open descriptors counted as closed (paging-4, paging-3)](bugs/pager/open-descriptors-counted-as-closed.md)
 - [Overload fed itself](bugs/pager/overload-fed-itself.md)
 - [A private `mmap` of a mapped file was no copy](bugs/pager/private-mapping-followed-writes.md)
+- [`ptrace` could not read a remote page](bugs/pager/ptrace-could-not-read-a-remote-page.md)
 - [A program that read its own mappings hung](bugs/pager/reading-the-staging-area-hung.md)
 - [Records outlived their threads](bugs/pager/records-outlived-their-threads.md)
+- [`run` dropped a queued signal's value](bugs/pager/run-dropped-a-queued-signals-value.md)
 - [`run` exited before its taint (fate-6)](bugs/pager/run-exited-before-its-taint.md)
 - [`run` stopped itself for good (paging-2, paging-6)](bugs/pager/run-stopped-itself-for-good.md)
 - [`shmdt` stopped at a hole](bugs/pager/shmdt-stopped-at-a-hole.md)
@@ -737,6 +762,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A drain ignores a files new order](bugs/services/a-drain-ignores-a-files-new-order.md)
 - [A drain stopped a service that a quota kept down (library-6)](bugs/services/a-drain-stopped-a-service-that-a-quota-kept-down.md)
 - [A drain stops a service for a host with a full disk (a-drain-stops-a-service-for-a-host-with-a-full-disk)](bugs/services/a-drain-stops-a-service-for-a-host-with-a-full-disk.md)
+- [A drain trusted a host that had no room](bugs/services/a-drain-trusted-a-host-without-room.md)
 - [A failed `run --detach` hid that its program had run](bugs/services/a-failed-detach-hid-that-its-program-ran.md)
 - [A finished service ran again beside its port's namesake (a regression from the fix of library-1)](bugs/services/a-finished-service-ran-again-beside-its-ports-namesake.md)
 - [A finished service ran again (access-3)](bugs/services/a-finished-service-ran-again.md)
@@ -752,6 +778,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A restored service ran as another host's user, or on another volume (backup-22)](bugs/services/a-restored-service-lost-its-past.md)
 - [A service started on a bare folder](bugs/services/a-service-started-on-a-bare-folder.md)
 - [A service was placed on a mount's bare folder](bugs/services/a-service-was-placed-on-a-bare-folder.md)
+- [A service was stopped though its next start would be refused](bugs/services/a-service-was-stopped-with-nowhere-to-start.md)
 - [A short disk erased logs](bugs/services/a-short-disk-erased-logs.md)
 - [A stopped service's late task ended its successor](bugs/services/a-stopped-service-ended-its-successor.md)
 - [A successor waited for a folder that it had left (a regression from the fix of library-15)](bugs/services/a-successor-waited-for-a-folder-that-it-had-left.md)
@@ -771,6 +798,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [`logs --follow` went silent after `apply` (upgrade-9)](bugs/services/follow-went-silent-after-apply.md)
 - [`logs` showed a forgotten service (control-11)](bugs/services/logs-showed-a-forgotten-service.md)
 - [Many jobs erased a running service's log and lock](bugs/services/many-jobs-erased-a-running-service.md)
+- [Restarting many services killed the next processor blade](bugs/services/many-restarts-killed-the-next-blade.md)
 - [`apply` with other credentials restarted every service (upgrade-1)](bugs/services/other-credentials-restarted-every-service.md)
 - [Removing a blade under a waiting service killed the controller (a regression from the fix of library-1)](bugs/services/removing-a-blade-killed-the-controller.md)
 - [Root followed a tenant's links, and a mapped database's log was open to all](bugs/services/root-followed-a-tenants-links.md)
@@ -785,11 +813,13 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A backup beside volumes that come and go](bugs/storage/a-backup-beside-changing-volumes.md)
 - [A backup erased one that it could not read (backup-5)](bugs/storage/a-backup-erased-one-that-it-could-not-read.md)
 - [A backup listed chunks that were not on disk (backup-9)](bugs/storage/a-backup-listed-chunks-that-were-not-on-disk.md)
+- [A busy blade passed for silent](bugs/storage/a-busy-blade-passed-for-silent.md)
 - [A busy blade passes for a silent one](bugs/storage/a-busy-blade-passes-for-a-silent-one.md)
 - [A catch-up destroyed the only other copy](bugs/storage/a-catch-up-destroyed-the-only-other-copy.md)
 - [A choice served a mixture (recover-8, 9, 10, 11)](bugs/storage/a-choice-served-a-mixture.md)
 - [A closed connection's write landed on a newer one](bugs/storage/a-closed-connections-write-landed-later.md)
 - [A copy on xfs takes the room for overwrites (outside-12)](bugs/storage/a-copy-on-xfs-takes-the-room-for-overwrites.md)
+- [A copy on XFS took the room for overwrites (outside-12)](bugs/storage/a-copy-on-xfs-took-the-room-for-overwrites.md)
 - [A copy that could not be read counted as one (record-1, disk-3, disk-6)](bugs/storage/a-copy-that-could-not-be-read-counted.md)
 - [A cut-off blade passed for current (keep-1b, copy-4, controller-17)](bugs/storage/a-cut-off-blade-passed-for-current.md)
 - [A deletion stalled both mirrors (storage-12)](bugs/storage/a-deletion-stalled-both-mirrors.md)
@@ -822,7 +852,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A resized volume does not mount on a full disk (a-resized-volume-does-not-mount-on-a-full-disk)](bugs/storage/a-resized-volume-does-not-mount-on-a-full-disk.md)
 - [A restore after a failed one restored nothing (backup-2, 19)](bugs/storage/a-restore-after-a-failed-one-restored-nothing.md)
 - [A restore fills the disks and ends another tenant's service (a-restore-fills-the-disks-and-ends-another-tenants-service)](bugs/storage/a-restore-fills-the-disks-and-ends-another-tenants-service.md)
+- [A restore piles unrelated volumes on two disks (a-restore-piles-unrelated-volumes-on-two-disks)](bugs/storage/a-restore-piles-unrelated-volumes-on-two-disks.md)
 - [A restore went volume by volume (backup-10, 11, 1, 12, 3)](bugs/storage/a-restore-went-volume-by-volume.md)
+- [A seal trusted the log's record of SQLite's journals](bugs/storage/a-seal-trusted-the-record-of-journals.md)
 - [A snapshot spun on a nearly full disk](bugs/storage/a-snapshot-spun-on-a-nearly-full-disk.md)
 - [A stray copy may be the only one (storage-9, operator-3)](bugs/storage/a-stray-copy-may-be-the-only-one.md)
 - [An abandoned copy beat a restored one (upkeep-3, upkeep-4, audit-4)](bugs/storage/an-abandoned-copy-beat-a-restored-one.md)
@@ -842,6 +874,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A lone copy's flushes were not sealed during a rebuild](bugs/storage/no-seal-during-a-rebuild.md)
 - [One bad block erased a store (storage-K13b)](bugs/storage/one-bad-block-erased-a-store.md)
 - [One full disk prevents every backup (backup-15)](bugs/storage/one-full-disk-prevents-every-backup.md)
+- [One lost page holds up every restart (one-lost-page-holds-up-every-restart)](bugs/storage/one-lost-page-holds-up-every-restart.md)
 - [One volume filled the disks (storage-K22)](bugs/storage/one-volume-filled-the-disks.md)
 - [Racks that a backup lacked got no policy (backup-21)](bugs/storage/other-racks-got-no-policy.md)
 - [Repairs were never synced (storage-2, operator-11)](bugs/storage/repairs-were-never-synced.md)

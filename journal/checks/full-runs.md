@@ -105,3 +105,27 @@ Models who had not changed them read the changed tests. None hides a wrong answe
 - `a_blade_that_outstays_the_grace_…` has lost its check of the exact domain, and `locks::after_a_cold_start` two cases that old logs still replay.
 - The upgrade from protocol 1 expects its services to be refused, and nothing shows one starting after the upgrade step.
 - The tests of relocated tables demand a named end where a discarded page used to read as its file.
+
+## The first fixes for 0.8.0
+
+`--dense` ran at 3c6eb67d, beside eight developers' builds and tests, and was stopped after 3,148 of 3,262 runs. By mistake a second copy ran beside it for 14 minutes, since a background process ignores SIGINT, and the load passed 400.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| The runner's forecast | 224 new scripts had no record, and the suite had passed an hour. | They are recorded, and [tests that only wait share a lane](../decisions/a-lane-for-each-test.md#tests-that-only-wait). |
+| `an-unknown-word-starts-nothing` | Its unknown option had become known. | It uses another. |
+| `a_task_whose_unflushed_writes_every_copy_lost_is_failed` | The blades noticed their dead drives, and exited before the test killed them. | They are paused first. |
+| `a-task-that-passes-its-limit-ends-alone`, two variants | A new limit on swap hid the kernel's kill under cgroup v1. | That limit has gone. |
+| `a-fork-counts-locked-memory-twice` | By reading, [an unreadable child counted twice](../bugs/pool/a-limit-counted-the-pagers-own-pages.md). | It no longer does. |
+| `the-default-pool-lends-an-unused-floor-for-good` | The cache was ended while its host recovered. | 3c27f314, which that commit lacked, lets it wait. |
+| `a-reused-thread-id-gets-enosys`, `a-reused-id-writes-its-data-twice`, `asking-for-the-heaps-end…`, `attach-race`, `the-kernels-kill-of-a-worker…`, `a-held-dead-mount-keeps-out-every-writer` | Each ran out of time, with all its threads waiting for a core for 30 to 65% of it. The first two did so natively. | None |
+| `a-backup-from-after-a-recovery-beats-the-current-copy`, `MODE=host` | Its rack was not healthy after the forced recovery. The cause is unknown. A starved replica may have lacked the last command, which seals the rack. | None |
+
+This machine refuses BPF security hooks, so [that fix for a dead mount's open folders](../decisions/a-dead-mounts-holders.md) is untested and reverted.
+
+The new scripts then ran once more, on the last code and a quieter machine.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `the-kernels-kill-of-a-worker-takes-its-parent`, both ways | If its race does not strike, 80 kills take over 50 s, as they did before these fixes. The untraced run hung outright. One of about 90 further tasks did too: a worker waited in a fault at 15 MiB with no evictor, and the pager was idle. Its cause, and whether 0.7.0 has it, are unknown. | It is an open bug's script, and a task that does not end now counts as that bug, not as a broken set-up. |
+| `a-resize-puts-a-volume-out-of-reach` | With 8,193 extents the replicas lost their leader on four shared cores. | It runs alone. The controller's weakness at size is a known issue. |
